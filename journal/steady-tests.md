@@ -18,3 +18,24 @@ The doctoring and the expected complaints are unchanged. Starved in the same way
 
 `make test-deps` once ended with SIGABRT in `packaging/conda_forge.py`, with no message and the packages installed. That would fail all of CI. Our guess, without a core
 file, is that a thread of rattler asked for the interpreter while it shut down. The script now ends without that shutdown. A failed install still raises.
+
+## Errors that did not name their cause
+
+A `connect` gives its attempt 25 ms past the deadline to say why it failed, and otherwise reports what was known before.
+
+- **`test_no_pool_at_the_address`: the product was wrong.** The two messages for an attempt that is late did not name the address. They do now, and the test is unchanged.
+- **`test_a_client_without_descriptors_says_so_and_recovers`: both were wrong.** With one descriptor left, a dialer opened its socket, could not open another to ask whose
+  server it was, and waited in silence until its deadline. The test passed because a second meta server's error named `ulimit -n`, and only if it came within those 25 ms.
+  The dial now fails at once with that advice. The test dials one address, so it failed until that fix.
+  Its read and put had 2 s, and a put took up to 1.4 s to give up on a machine that was not starved. They now have 60 s, and end by themselves. A `connect` goes on trying until its deadline, so it has 5 s in place of 0.5.
+  The assertions are unchanged, and none was about time.
+
+## `status()` with its default timeout
+
+It gives each meta server 1 s, and then leaves that server's figures at 0. So a stall of a second failed tests that count nodes or repairs, and could pass those that expect 0.
+Those that do not already wait for a pool to come back now give it `PATIENCE`. None tests how soon it answers. This was found by reading, and not by a failure.
+
+## Two failures that were the ledger's
+
+In the one failure each of `test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger[sqlite]` and `test_a_rolling_restart_of_a_full_pool_loses_nothing`, both under TSan, the meta servers logged
+"database is locked" for 46 and 12 s, and one was then given no shards. Without a confirmed owner, a put times out and a lease runs out, as documented. The tests are right, and their workloads and limits are unchanged.

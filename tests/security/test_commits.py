@@ -98,7 +98,7 @@ def test_a_version_is_committed_again_while_its_drop_is_unanswered(start_pool):
             attacker.seal_empty(staying, key, version)
         administrator = attacker.dial(attacker.metas[0], token=make_token(cluster, "admin", "*"))
         assert administrator.response(DRAIN, field(1, draining)) == OK
-        eventually(lambda: any(node["draining"] for node in client.status()["nodes"]))
+        eventually(lambda: any(node["draining"] for node in client.status(PATIENCE)["nodes"]))
         cluster.pause("node:2")
         for key, version in versions.items():
             # The drain can copy a replica only to the paused node, which is then told to drop it.
@@ -140,8 +140,8 @@ def test_a_commit_that_names_nodes_which_were_sent_nothing_is_undone_and_not_rep
         meta = attacker.dial(attacker.metas[0])
         assert meta.response(COMMIT, commit("k", version, EMPTY_MANIFEST, *attacker.nodes)) != OK
         assert client.stat_many(["k"], timeout=PATIENCE) == [None]
-        eventually(lambda: sum(node["replicas"] for node in client.status()["nodes"]) == 0)
-        assert client.status()["metas"][0]["repairs"] == 0
+        eventually(lambda: sum(node["replicas"] for node in client.status(PATIENCE)["nodes"]) == 0)
+        assert client.status(PATIENCE)["metas"][0]["repairs"] == 0
 
 
 def test_attributes_without_bytes_do_not_fill_a_meta_server(start_pool):
@@ -203,7 +203,7 @@ def test_small_writes_are_judged_one_by_one_and_go_with_their_writer(start_pool)
         with cluster.connect() as client:
 
             def incoming() -> int:
-                return sum(node["incoming"] for node in client.status()["nodes"])
+                return sum(node["incoming"] for node in client.status(PATIENCE)["nodes"])
 
             eventually(lambda: incoming() == 1)
             attacker.close()

@@ -44,7 +44,9 @@ def test_saves_still_fit_after_the_nodes_are_replaced_by_smaller_ones(start_pool
             argv = cluster.processes[name]["argv"]
             argv[argv.index("--memory") + 1] = "16MiB"
         cluster.restart(*nodes)
-        eventually(lambda: [n["memory"] <= 16 * MIB for n in pool.status()["nodes"] if n["up"]] == [True] * 4)
+        eventually(
+            lambda: [n["memory"] <= 16 * MIB for n in pool.status(PATIENCE)["nodes"] if n["up"]] == [True] * 4
+        )
 
         prompt, state = state_of(18 * MIB, "after")
         eventually(lambda: cache.save(prompt, state, timeout=PATIENCE), despite=TRANSIENT)

@@ -46,7 +46,7 @@ def servers(cluster):
 def test_a_token_opens_its_namespaces_for_what_it_allows(cluster):
     with connect(cluster, "alice", token=make_token(cluster, "read", "bob", "alice")) as reader:
         assert reader.read("k") == DATA
-        assert reader.status()["serving"]
+        assert reader.status(PATIENCE)["serving"]
         for change in [lambda: reader.put("new", b"x"), lambda: reader.remove("k")]:
             with pytest.raises(rangewell.Denied, match="write"):
                 change()
@@ -164,7 +164,7 @@ def test_only_an_administrator_can_drain(start_pool):
             writer.drain(node, timeout=PATIENCE)
         with RawPeer(node) as peer:
             assert peer.log_in(make_token(cluster, "write", "*")).response(40) == DENIED
-        assert not any(listed["draining"] for listed in writer.status()["nodes"])
+        assert not any(listed["draining"] for listed in writer.status(PATIENCE)["nodes"])
         with connect(cluster, "a", token=make_token(cluster, "admin", "a")) as administrator:
             administrator.drain(node, timeout=PATIENCE)
 

@@ -214,4 +214,4 @@ def test_a_writer_that_dies_halfway_leaves_nothing(start_pool, death):
         assert eventually(lambda: pool.put("k", data, timeout=PATIENCE), despite=TRANSIENT)
         assert pool.read("k", timeout=PATIENCE) == data
         assert pool.remove("k")
-        eventually(lambda: [node["used"] for node in pool.status()["nodes"]] == [0, 0])
+        eventually(lambda: [node["used"] for node in pool.status(PATIENCE)["nodes"]] == [0, 0])

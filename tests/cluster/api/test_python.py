@@ -167,7 +167,7 @@ def test_asyncio(shared_pool, namespace):
     async def main() -> None:
         async with await rangewell.connect_async(shared_pool.address, namespace) as pool:
             await asyncio.gather(*(life_of_a_key(pool, str(i)) for i in range(40)))
-            assert (await pool.status())["shards"] > 0
+            assert (await pool.status(PATIENCE))["shards"] > 0
 
     asyncio.run(main())
     asyncio.run(main())

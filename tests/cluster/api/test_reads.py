@@ -170,7 +170,7 @@ def test_a_full_pool_evicts_and_never_mixes_objects(start_pool):
         eventually(
             lambda: 0 < sum(map(bool, pool.stat_many(map(str, range(count))))) <= 22, despite=TRANSIENT
         )
-        assert all(node["used"] <= node["memory"] for node in pool.status()["nodes"])
+        assert all(node["used"] <= node["memory"] for node in pool.status(PATIENCE)["nodes"])
 
 
 def test_copying_repeated_ranges_stops_at_the_deadline(pool):

@@ -62,7 +62,7 @@ def test_a_damaged_replica_is_passed_over_and_rebuilt(start_pool):
 
     eventually(met_the_damage)
     with cluster.connect() as pool:
-        eventually(lambda: sum(meta["repairs"] for meta in pool.status()["metas"]) > 0)
+        eventually(lambda: sum(meta["repairs"] for meta in pool.status(PATIENCE)["metas"]) > 0)
     eventually(lambda: len(holders(cluster, ["k"])["k"]) == 2)
     cluster.kill(sound)
     assert_readable(cluster, {"k": DATA})

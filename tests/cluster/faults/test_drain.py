@@ -118,7 +118,10 @@ def test_a_meta_server_hands_its_shards_over_before_it_ends(start_pool):
     cluster.terminate("meta:0")
     assert b"has left the pool" in (cluster.directory / "meta-0.log").read_bytes()
     with rangewell.connect(cluster.processes["meta:1"]["listen"], timeout=PATIENCE) as pool:
-        eventually(lambda: [meta["shards"] for meta in pool.status()["metas"]] == [pool.status()["shards"]])
+        eventually(
+            lambda: [meta["shards"] for meta in pool.status(PATIENCE)["metas"]]
+            == [pool.status(PATIENCE)["shards"]]
+        )
 
 
 def test_a_rolling_restart_of_every_process_loses_no_object_and_fails_no_call(start_pool):
@@ -171,11 +174,11 @@ def test_python_does_not_overrule_a_cancel_while_it_waits_for_a_drain(start_pool
             writer.send(greeting() + write_header("unfinished", new_version(), 100))
             eventually(lambda: "rangewell_node_incoming_replicas 1" in cluster.get("node:0", "/metrics")[1])
             waiting = threads.submit(pool.drain, node, PATIENCE)
-            eventually(lambda: any(one["draining"] for one in pool.status()["nodes"]))
+            eventually(lambda: any(one["draining"] for one in pool.status(PATIENCE)["nodes"]))
             concurrent.futures.wait([waiting], 3)  # It used to begin again every 5 s.
             pool.cancel_drain(node, PATIENCE)
             assert isinstance(waiting.exception(2 * PATIENCE), rangewell.Unavailable)
-        assert not any(one["draining"] for one in pool.status()["nodes"])
+        assert not any(one["draining"] for one in pool.status(PATIENCE)["nodes"])
 
 
 def test_a_node_that_does_not_answer_at_its_address_is_given_no_copies(start_pool):

@@ -44,7 +44,7 @@ def move(cluster: LocalPool, *names: str) -> None:
 
 
 def listed(pool: rangewell.Pool) -> set[str]:
-    return {node["address"] for node in pool.status()["nodes"]}
+    return {node["address"] for node in pool.status(PATIENCE)["nodes"]}
 
 
 def test_changes_wait_for_the_dead_until_they_are_forgotten(start_pool) -> None:
@@ -65,22 +65,22 @@ def test_changes_wait_for_the_dead_until_they_are_forgotten(start_pool) -> None:
         with pytest.raises(rangewell.Unavailable, match=re.escape(command)):
             pool.remove(KEYS[0], PATIENCE)
         eventually(lambda: command.encode() in cluster.run("status").stdout)
-        assert not pool.status()["serving"]
+        assert not pool.status(PATIENCE)["serving"]
         metrics = cluster.get("meta:0", "/metrics")[1]
         assert f'rangewell_meta_awaited_servers{{addresses="{dead}"}} 1\n' in metrics  # The alert names it.
         assert json.loads(cluster.get("meta:0", "/status.json")[1])["awaited"] == [dead]
 
         unconfirmed = forget(cluster, dead)
         assert unconfirmed.returncode == BAD_INPUT and b"--yes" in unconfirmed.stderr
-        assert pool.status()["awaited"] == [dead]
+        assert pool.status(PATIENCE)["awaited"] == [dead]
 
         forgotten = forget(cluster, dead, "--yes")
         assert (forgotten.returncode, forgotten.stdout.decode()) == (0, f"{dead} is forgotten\n")
-        eventually(lambda: pool.status()["awaited"] == [])
+        eventually(lambda: pool.status(PATIENCE)["awaited"] == [])
         assert pool.put_many(new, PATIENCE) == [True] * len(KEYS)
         assert pool.read(KEYS[0], timeout=PATIENCE) == b"new"
         assert pool.remove(KEYS[0], PATIENCE)
-        eventually(lambda: pool.status()["serving"])
+        eventually(lambda: pool.status(PATIENCE)["serving"])
 
         # Nobody knows what the old nodes held, so they cost tombstones, and are listed until forgotten.
         assert dead_nodes < listed(pool)
@@ -112,7 +112,7 @@ def test_replacing_every_process_gracefully_needs_no_operator(start_pool, order:
         for key in KEYS:
             pool.remove(key, PATIENCE)
         assert pool.put_many(dict.fromkeys(KEYS, b"new"), PATIENCE) == [True] * len(KEYS)
-        eventually(lambda: pool.status()["serving"])
+        eventually(lambda: pool.status(PATIENCE)["serving"])
 
 
 def test_a_live_process_is_refused(start_pool) -> None:

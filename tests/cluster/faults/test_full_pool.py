@@ -32,7 +32,7 @@ def test_older_objects_lose_their_spares_and_stat_says_so(start_pool):
         eventually(lambda: copies(pool, keys[:20]) == [1] * 20)
         assert 0 not in copies(pool, keys)
         assert copies(pool, ["exact", *keys[-5:]]) == [2] * 6
-        assert sum(meta["single_copy"] for meta in pool.status()["metas"]) >= 20
+        assert sum(meta["single_copy"] for meta in pool.status(PATIENCE)["metas"]) >= 20
         assert pool.read(keys[0], timeout=PATIENCE) == contents(SIZE, 1)
     assert (
         "becomes a miss if that node dies"
@@ -52,21 +52,21 @@ def test_when_a_node_dies_with_every_meta_server_only_its_replicas_are_made_agai
 
     def made_good() -> bool:
         with cluster.connect() as pool:
-            metas = pool.status()["metas"]
+            metas = pool.status(PATIENCE)["metas"]
             return copies(pool, ["exact"]) == [2] and sum(meta["under_replicated"] for meta in metas) == 0
 
     eventually(made_good, despite=TRANSIENT)
     with cluster.connect() as pool:
         # Only the young objects had two replicas, and only half of those had one on the dead node.
-        assert sum(meta["repairs"] for meta in pool.status()["metas"]) < len(keys) / 8
+        assert sum(meta["repairs"] for meta in pool.status(PATIENCE)["metas"]) < len(keys) / 8
 
 
 def test_an_operator_can_turn_shedding_off(start_pool):
     with start_pool(nodes=NODES, memory="16MiB", shedding="off").connect() as pool:
         keys = fill(pool, 0.75)
         eventually(lambda: copies(pool, keys[:20]) == [0] * 20)
-        eventually(lambda: sum(node["evictions"] for node in pool.status()["nodes"]) > 0)
-        assert sum(node["sheds"] for node in pool.status()["nodes"]) == 0
+        eventually(lambda: sum(node["evictions"] for node in pool.status(PATIENCE)["nodes"]) > 0)
+        assert sum(node["sheds"] for node in pool.status(PATIENCE)["nodes"]) == 0
 
 
 def test_an_object_that_is_being_read_outlives_writes_that_turn_the_pool_over_between_reads(start_pool):

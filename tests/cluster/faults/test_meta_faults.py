@@ -26,7 +26,7 @@ from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually, run_program
 
 def shards_owned(cluster: LocalPool, name: str) -> int:
     with cluster.connect() as pool:
-        metas = pool.status()["metas"]
+        metas = pool.status(PATIENCE)["metas"]
     return sum(meta["shards"] for meta in metas if meta["address"] == cluster.processes[name]["listen"])
 
 
@@ -211,7 +211,7 @@ def test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger(start_pool, l
     with cluster.connect() as writer, cluster.connect() as reader:
         writer.put("k", b"old")
         assert reader.read("k") == b"old"
-        old_pool = reader.status()["pool_id"]
+        old_pool = reader.status(PATIENCE)["pool_id"]
 
         # Meta servers keep a SQLite file open, but run on while etcd is replaced under them.
         stopped = cluster.names("etcd") or cluster.names("meta")
@@ -227,8 +227,8 @@ def test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger(start_pool, l
         assert writer.remove("k", timeout=PATIENCE)
         assert writer.put("k", b"new", timeout=PATIENCE)
         assert reader.read("k", timeout=PATIENCE) == b"new"
-        assert reader.status()["pool_id"] == old_pool
-        eventually(lambda: sum(node["replicas"] for node in reader.status()["nodes"]) == 4)
+        assert reader.status(PATIENCE)["pool_id"] == old_pool
+        eventually(lambda: sum(node["replicas"] for node in reader.status(PATIENCE)["nodes"]) == 4)
 
 
 @pytest.mark.parametrize("declared", [True, False], ids=["declared", "undeclared"])
@@ -334,7 +334,7 @@ def test_no_meta_servers_absence_lowers_the_number_of_replicas(start_pool):
     cluster.terminate("meta:2")
     with cluster.connect() as pool:
         eventually(lambda: len(pool.status()["metas"]) == 2, despite=TRANSIENT)
-        assert pool.status()["replicas"] == 2
+        assert pool.status(PATIENCE)["replicas"] == 2
 
 
 def replicas_with(cluster: LocalPool, metas: int) -> int:
@@ -342,7 +342,7 @@ def replicas_with(cluster: LocalPool, metas: int) -> int:
 
     def replicas() -> int:
         with cluster.connect() as pool:
-            status = pool.status()
+            status = pool.status(PATIENCE)
         return status["serving"] and len(status["metas"]) == metas and status["replicas"]
 
     return eventually(replicas, despite=TRANSIENT)
@@ -377,8 +377,8 @@ def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(sta
     with cluster.connect() as pool:
         for i in range(200):
             eventually(lambda i=i: [pool.put(f"k{i}", bytes(400_000))], despite=TRANSIENT)
-        eventually(lambda: all(node["evictions"] for node in pool.status()["nodes"]))
-        assert not any(node["sheds"] for node in pool.status()["nodes"])
+        eventually(lambda: all(node["evictions"] for node in pool.status(PATIENCE)["nodes"]))
+        assert not any(node["sheds"] for node in pool.status(PATIENCE)["nodes"])
 
 
 def test_a_client_that_cannot_reach_one_meta_server_is_served_through_the_other(start_pool):

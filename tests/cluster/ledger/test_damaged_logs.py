@@ -99,7 +99,7 @@ def test_a_damaged_log_brings_back_nothing_that_was_removed(start_pool: StartPoo
     with cluster.connect() as pool:
         for key in removed:
             await_miss(pool, key)
-        eventually(lambda: [node["replicas"] for node in pool.status()["nodes"]] == [len(kept)] * 3)
+        eventually(lambda: [node["replicas"] for node in pool.status(PATIENCE)["nodes"]] == [len(kept)] * 3)
     assert_readable_again(cluster, kept)
 
 

@@ -46,7 +46,7 @@ def put_once_it_serves(cluster: LocalPool, key: str) -> dict[str, bytes]:
 
 def pool_id(cluster: LocalPool) -> int:
     with cluster.connect() as pool:
-        return pool.status()["pool_id"]
+        return pool.status(PATIENCE)["pool_id"]
 
 
 @pytest.mark.parametrize("rebooted", [False, True])

@@ -47,14 +47,14 @@ def test_an_old_ledger_keeps_its_settings_and_loses_its_records(
     restart_on_the_old_ledger(cluster)
     cluster.await_ready()
     with cluster.connect() as pool:
-        status = pool.status()
+        status = pool.status(PATIENCE)
         assert (status["pool_id"], status["shards"], status["replicas"]) == ("e45bd64b9a1dd999", 24, 3)
         assert not any(pool.stat_many([f"k{i}" for i in range(200)], timeout=PATIENCE))
 
         for i in range(200):
             eventually(lambda i=i: [pool.put(f"filler{i}", bytes(400_000))], despite=TRANSIENT)
-        eventually(lambda: all(node["evictions"] for node in pool.status()["nodes"]))
-        assert not any(node["sheds"] for node in pool.status()["nodes"])
+        eventually(lambda: all(node["evictions"] for node in pool.status(PATIENCE)["nodes"]))
+        assert not any(node["sheds"] for node in pool.status(PATIENCE)["nodes"])
 
     objects = fill(cluster, count=4)
     assert set(map(len, holders(cluster, objects).values())) == {3}
