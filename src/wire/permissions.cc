@@ -73,6 +73,7 @@ constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark:
                                 Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView))};
 constexpr FieldLimit kShardReport[] = {Nested(ShardReport::kMarkFieldNumber, kMark),
                                        Nested(ShardReport::kSyncedFieldNumber),
+                                       Nested(ShardReport::kMemorySyncedFieldNumber),
                                        Nested(ShardReport::kLabelFieldNumber)};
 constexpr FieldLimit kShardReports[] = {
     Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
