@@ -358,3 +358,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [failure-taken-for-eviction.md](bugs/failure-taken-for-eviction.md): A lost replica was taken for an evicted one, and never rebuilt
 - [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed
 - [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
+- [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool

@@ -45,7 +45,7 @@ These fail the checks, which were left as they are. The seeds are those of `1cd2
 
 - **40000197 at `d751cb55`: a put failed after every fault was over.** Its commit took over 50 ms, so the owner asked both holders again, and other puts had evicted both replicas meanwhile.
   The version had been readable, so the writer may not start again. We first blamed a handover that waits only 250 ms for changes, but 96 runs of real processes never cut one off.
-  It is among the [known issues](../docs/known-issues.md). A cure needs nodes to spare a replica until its put is answered.
+  It has [since been fixed](bugs/evicted-during-its-commit.md).
 
 ## An eviction that no live process knew of
 

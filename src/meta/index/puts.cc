@@ -25,9 +25,9 @@ void Puts::WhenAll::operator()(bool published) const {
   if (--tally_->waiting == 0) tally_->done(tally_->all_published);
 }
 
-wire::Message Puts::Exists(const Entry& entry, bool complete) {
+wire::Message Puts::Exists(const Version& version, bool complete) {
   wire::Message exists = wire::ResponseMessage(wire::EXISTS);
-  wire::SetVersion(exists.mutable_response()->mutable_version(), entry.version);
+  wire::SetVersion(exists.mutable_response()->mutable_version(), version);
   exists.mutable_response()->set_complete(complete);
   return exists;
 }
@@ -39,7 +39,8 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
     return wire::ResponseMessage(wire::RETRY, "the key is being written or removed");
   if (entry != nullptr && !catalog_.HasExpired(*entry) &&
       catalog_.StandingOf(*entry) != Catalog::Standing::kLost) {
-    if (catalog_.IsVouchedFor(*entry) && catalog_.Holders(*entry).front()->up()) return Exists(*entry);
+    if (catalog_.IsVouchedFor(*entry) && catalog_.Holders(*entry).front()->up())
+      return Exists(entry->version);
     return wire::ResponseMessage(wire::RETRY, "the key exists, but its holders are silent");
   }
 
@@ -64,6 +65,8 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   Entry* own = place.has_in_doubt() ? catalog_.Find(place.key(), in_doubt) : nullptr;
   if (own != nullptr && own->phase == Entry::kLive && own->described)
     return PlaceMissing(*own, place, writer_host);
+  if (place.has_in_doubt() && reconciler_.WasEvictedYoung(in_doubt))
+    return Exists(in_doubt, /*complete=*/true);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
   if (const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(place.key()));
       quota != 0 && place.size() > quota / replicas) {
@@ -322,7 +325,7 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
   reconciler_.Review(*entry);
   if (!committed || AttachmentsOf(put->holders) != put->attachments ||
       std::ranges::any_of(entry->copies, &Copy::failed))
-    return put->respond(Exists(*entry));  // The writer then makes good what is missing.
+    return put->respond(Exists(entry->version));  // The writer then makes good what is missing.
   entry->seen_together = true;
   reconciler_.spares().Published(*entry, put->writer_host);
   put->respond(wire::ResponseMessage(wire::OK));

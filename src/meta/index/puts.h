@@ -59,7 +59,7 @@ class Puts {
     std::shared_ptr<Tally> tally_;
   };
 
-  static wire::Message Exists(const Entry& entry, bool complete = false);
+  static wire::Message Exists(const Version& version, bool complete = false);
   std::optional<wire::Message> ObstacleTo(const std::string& key);
   wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
                        const Entry* entry = nullptr);

@@ -41,7 +41,7 @@ bool Puts::IsComplete(Entry& entry) {
 }
 
 wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host) {
-  if (IsComplete(entry)) return Exists(entry, /*complete=*/true);
+  if (IsComplete(entry)) return Exists(entry.version, /*complete=*/true);
   // A holder that has yet to report needs no stand-in.
   const bool reporting =
       NodesAreAttaching() || (services_.roster.young() && catalog_.UnheardOf(&entry).leased);

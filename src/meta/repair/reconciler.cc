@@ -18,6 +18,9 @@ constexpr int kReviewsPerTurn = 64;
 constexpr Duration kRetryCongestedAfter = 100ms;
 constexpr Duration kRetriesApart = 5ms;
 constexpr Duration kLongestRetryRound = 5s;
+// For this long after a put's commit, its writer may still ask what became of it.
+constexpr Duration kWriterMayAskFor = 1min;
+constexpr size_t kEvictionsRemembered = 256;
 
 // When the replicas on `node`, which is down, stop counting. The time that it took to notice its silence is
 // part of the grace, since the node has been noticing the same.
@@ -250,13 +253,32 @@ void Reconciler::TidyAway(Entry& entry) {
   // Without the entry, a failure would look like an eviction once an unknown holder has come back.
   const bool failure_matters = entry.described && std::ranges::any_of(entry.copies, &Copy::failed) &&
                                catalog_.UnheardOf(nullptr).passed_by;
-  if (entry.Count(Copy::kGone) == entry.copies.size() && !failure_matters) return catalog_.Erase(entry);
+  if (entry.Count(Copy::kGone) == entry.copies.size() && !failure_matters) return Forget(entry);
   ++lost_;
   catalog_.KeepManifest(entry, "");
   entry.manifest_asked = false;
   if (entry.Count(Copy::kRelay) == 0) return;
   retirements_.SendDrops(entry);
   Review(entry, services_.loop.Now() + kHeartbeatInterval);
+}
+
+// A writer that finds no trace of its version must fear a remove, and give up. So the entry of an unfinished
+// put waits to be made good. A remove, a clear or another put still ends it at once.
+void Reconciler::Forget(Entry& entry) {
+  const Time until = entry.last_used + kWriterMayAskFor;
+  if (entry.described && !entry.inherited && services_.loop.Now() < until) {
+    if (!entry.seen_together && !catalog_.HasExpired(entry)) {
+      catalog_.KeepManifest(entry, "");
+      return Review(entry, until);
+    }
+    if (entry.seen_together && entry.wanted() == 0) evicted_young_.push_back(entry.version);
+    if (evicted_young_.size() > kEvictionsRemembered) evicted_young_.pop_front();
+  }
+  catalog_.Erase(entry);
+}
+
+bool Reconciler::WasEvictedYoung(const Version& version) const {
+  return std::ranges::count(evicted_young_, version) > 0;
 }
 
 bool Reconciler::UnderReplicated(const Entry& entry) const {

@@ -2,6 +2,7 @@
 // spares safe, and tidies away versions that are lost.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "meta/index/catalog.h"
@@ -29,6 +30,9 @@ class Reconciler {
   // Whether it needs another replica before one can leave a draining node, and no node could take that.
   bool Stranded(const Entry& entry) const;
 
+  // Whether its put was completed here, and all its replicas were evicted soon afterwards. False if unknown.
+  bool WasEvictedYoung(const Version& version) const;
+
   ReplicaSets& replica_sets() { return replica_sets_; }
   Spares& spares() { return spares_; }
 
@@ -50,6 +54,7 @@ class Reconciler {
   void OrderRepair(Entry& entry, NodeId target);
   Time NextRetry(Duration pause);
   void TidyAway(Entry& entry);
+  void Forget(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;
 
   Catalog& catalog_;
@@ -69,6 +74,7 @@ class Reconciler {
   bool passing_ = false;
   bool pass_again_ = false;
   std::unique_ptr<io::Timer> pass_timer_;
+  std::deque<Version> evicted_young_;  // The latest.
   Lifetime lifetime_;
 };
 

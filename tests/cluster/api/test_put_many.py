@@ -102,11 +102,7 @@ def test_objects_of_over_half_a_node_do_not_refuse_each_other(start_pool):
 def test_the_objects_of_a_put_many_do_not_refuse_each_other_on_tiny_nodes(start_pool, count, size):
     data = bytes(size)
     with start_pool(nodes=2, memory="16MiB").connect() as pool:
-        outcomes = pool.put_many({f"k{i}": data for i in range(count)}, timeout=2 * PATIENCE)
-    failures = [each for each in outcomes if each is not True]
-    if failures and all("the key is empty: put it again" in str(each) for each in failures):
-        pytest.xfail("one of the known issues: the replicas were evicted during a slow commit")
-    assert outcomes == [True] * count
+        assert pool.put_many({f"k{i}": data for i in range(count)}, timeout=2 * PATIENCE) == [True] * count
 
 
 def test_objects_on_both_sides_of_the_size_that_is_batched_keep_their_bytes_and_attributes(pool):

@@ -21,6 +21,7 @@ class PutDoubt {
 
   // An owner has had the version, so no sealed replica shows anything any more.
   void NoteStored() { stored_ = true; }
+  bool stored() const { return stored_; }
 
   // Asks every holder to withdraw its replica. `done` is given OK if all have shown that it was never
   // published, and otherwise the error with which the put must end. It may destroy this, and may run inside

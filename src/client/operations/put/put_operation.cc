@@ -106,8 +106,9 @@ void PutOperation::Placed(const wire::Response& response) {
   const bool too_few = response.answer() == wire::UNAVAILABLE || response.answer() == wire::INVALID;
   if (too_few && !retries_.failed_nodes().empty()) {
     const wire::Response failure = retries_.LastFailure();
-    if (!retries_.GiveSecondChance()) return RetryOrFail(failure, [this] { Place(); });
-    return Pause(failure.reason(), [this] { Place(); });
+    if (retries_.GiveSecondChance()) return Pause(failure.reason(), [this] { Place(); });
+    if (failure.answer() == wire::BUSY && making_good()) return AwaitRoom();
+    return RetryOrFail(failure, [this] { Place(); });
   }
   if (response.answer() != wire::OK) return RetryOrFail(response, [this] { Place(); });
   if (doubt_ && response.has_version()) {
@@ -163,10 +164,19 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, const wire::Re
   }
   retries_.UploadFailed(replica->upload->node(), response);
   replicas_.erase(replica);
-  if (answer == wire::DENIED ||
-      (answer == wire::BUSY && retries_.SoughtRoomEnough(replica_count_, loop().Now())))
+  const bool no_room = answer == wire::BUSY && retries_.SoughtRoomEnough(replica_count_, loop().Now());
+  if (answer == wire::DENIED || (no_room && !making_good()))
     return RetryOrFail(retries_.LastFailure(), nullptr);
+  if (no_room && !placing_) return AwaitRoom();
   Proceed();
+}
+
+// A put that has taken effect can no longer end as busy. It holds no memory while it waits, since the puts
+// that have the room may be waiting too.
+void PutOperation::AwaitRoom() {
+  placing_ = true;
+  replicas_.clear();
+  Pause(std::exchange(retries_, {}).LastFailure().reason(), [this] { Begin(); });
 }
 
 void PutOperation::Proceed() {

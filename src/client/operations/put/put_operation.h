@@ -39,6 +39,8 @@ class PutOperation final : public ChangeOperation {
   IoThread& IoThreadForUpload() const;
   void StartUpload(const std::string& node, uint64_t incarnation);
   void Uploaded(std::list<Replica>::iterator replica, const wire::Response& response);
+  bool making_good() const { return doubt_ && doubt_->stored(); }
+  void AwaitRoom();
   void Proceed();
   void Commit();
   void Committed(const wire::Response& response, bool heard);
