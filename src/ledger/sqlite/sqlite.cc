@@ -59,6 +59,29 @@ class Rows {
   bool agree_ = true;
 };
 
+// The keys on either side of a key. A search that a damaged key misleads ends just beside that key.
+// Preparing the queries costs far more than running them, so one of these serves a whole transaction.
+class Neighbours {
+ public:
+  explicit Neighbours(sqlite3* db)
+      : before_(db, "WHERE key < ? ORDER BY key DESC LIMIT 2"),
+        after_(db, "WHERE key >= ? ORDER BY key LIMIT 2") {}
+
+  bool AreSound(const std::string& key) {
+    std::vector<std::string> keys;
+    for (Rows* side : {&before_, &after_}) {
+      std::ranges::reverse(keys);
+      for (side->With(key); std::optional<Cell> cell = side->Next();) keys.push_back(std::move(cell->key));
+      if (!side->agree()) return false;
+    }
+    return std::ranges::adjacent_find(keys, std::greater_equal()) == keys.end();
+  }
+
+ private:
+  Rows before_;
+  Rows after_;
+};
+
 // Used by one thread at a time.
 class Connection {
  public:
@@ -72,6 +95,9 @@ class Connection {
     try {
       db_ = OpenDatabase(path);
       MendFirstPage(db_.get());
+      sqlite3_busy_handler(
+          db_.get(), [](void* self, int) { return static_cast<Connection*>(self)->WaitForLock() ? 1 : 0; },
+          this);
       RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
         Execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE");
         CreateTables(db_.get());
@@ -132,32 +158,21 @@ class Connection {
 
   std::optional<Commit> TransactIfSound(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
-    if (!std::ranges::all_of(transaction.guards, [&](const Cell& cell) { return IsSoundAround(cell.key); }))
+    Neighbours neighbours(db_.get());
+    if (!std::ranges::all_of(transaction.guards,
+                             [&](const Cell& cell) { return neighbours.AreSound(cell.key); }))
       return std::nullopt;
     const bool allowed = Hold(transaction.guards);
     Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision(db_.get())};
     uint32_t digest = Digest(db_.get()) ^ TermOf(commit.revision);
     const auto changes = sqlite3_total_changes64(db_.get());
-    if (allowed && !WriteIfSound(transaction.writes, digest)) return std::nullopt;
+    if (allowed && !WriteIfSound(transaction.writes, neighbours, digest)) return std::nullopt;
     if (sqlite3_total_changes64(db_.get()) != changes) {
       SetRevision(db_.get(), ++commit.revision);
       SetDigest(db_.get(), digest ^ TermOf(commit.revision));
     }
     Execute("COMMIT");
     return commit;
-  }
-
-  // A search that a damaged key misleads ends just beside that key.
-  bool IsSoundAround(const std::string& key) {
-    std::vector<std::string> keys;
-    for (const char* side :
-         {"WHERE key < ? ORDER BY key DESC LIMIT 2", "WHERE key >= ? ORDER BY key LIMIT 2"}) {
-      std::ranges::reverse(keys);
-      Rows rows(db_.get(), side);
-      for (rows.With(key); std::optional<Cell> cell = rows.Next();) keys.push_back(std::move(cell->key));
-      if (!rows.agree()) return false;
-    }
-    return std::ranges::adjacent_find(keys, std::greater_equal()) == keys.end();
   }
 
   bool Hold(const std::vector<Cell>& guards) {
@@ -169,12 +184,12 @@ class Connection {
 
   // A delete that went astray would leave its record behind, and a write would hide the damage. Each is
   // checked just before it is made, since the one before it may have moved the damage.
-  bool WriteIfSound(const std::vector<Cell>& writes, uint32_t& digest) {
+  bool WriteIfSound(const std::vector<Cell>& writes, Neighbours& neighbours, uint32_t& digest) {
     Statement get(db_.get(), "SELECT value FROM cells WHERE key = ?");
     Statement set(db_.get(), "INSERT OR REPLACE INTO cells VALUES (?, ?)");
     Statement erase(db_.get(), "DELETE FROM cells WHERE key = ?");
     for (const Cell& cell : writes) {
-      if (!IsSoundAround(cell.key)) return false;
+      if (!neighbours.AreSound(cell.key)) return false;
       for (get.With(cell.key); get.Next();) digest ^= TermOf({cell.key, get.Blob(0)});
       if (cell.value) digest ^= TermOf(cell);
       (cell.value ? set.With(cell.key, *cell.value) : erase.With(cell.key)).Next();
@@ -187,7 +202,7 @@ class Connection {
   std::optional<Page> Select(const Scan& scan) {
     Execute("BEGIN");
     Page page{.revision = Revision(db_.get())};
-    bool sound = IsSoundAround(scan.begin);
+    bool sound = Neighbours(db_.get()).AreSound(scan.begin);
     {
       Rows rows(db_.get(), "WHERE key >= ? ORDER BY key");
       rows.With(scan.begin);
@@ -241,16 +256,24 @@ class Connection {
     return FilesInPlace();
   }
 
+  // SQLite calls WaitForLock() itself wherever it can, which leaves more of a core to the lock's holder.
   void RetryWhileLocked(Deadline deadline, const std::function<void()>& work) {
+    deadline_ = deadline;
     while (true) {
       try {
         return work();
       } catch (const Failure& failure) {
         sqlite3_exec(db_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-        if (!failure.locked || stopping_ || std::chrono::steady_clock::now() >= deadline) throw;
+        if (!failure.locked || !WaitForLock()) throw;
       }
-      std::this_thread::sleep_for(lock_poll_);
     }
+  }
+
+  // False if it is time to give up.
+  bool WaitForLock() const {
+    if (stopping_ || std::chrono::steady_clock::now() >= deadline_) return false;
+    std::this_thread::sleep_for(lock_poll_);
+    return true;
   }
 
   void Execute(const char* sql) { sqlite::Execute(db_.get(), sql); }
@@ -280,6 +303,7 @@ class Connection {
   std::string path_;
   FileIds files_{};
   bool failing_ = false;
+  Deadline deadline_{};  // Of the work in hand.
   Deadline next_mending_{};
 };
 
