@@ -93,8 +93,9 @@ test-sanitizers: test-asan test-asan-starved test-tsan ## Run the unit and clust
 
 test-asan test-tsan: test-%: test-%-simulator test-%-real
 
+# The simulator has a clock of its own, so the timeout is there only to end a hang.
 test-asan-simulator test-tsan-simulator: test-%-simulator: compile-%
-	scripts/sanitized.sh $* ctest --preset $* -j $(JOBS) -R '^sim\.'
+	scripts/sanitized.sh $* ctest --preset $* -j $(JOBS) --timeout 3000 -R '^sim\.'
 
 # One of them runs the cluster tests over sockets. tests/cluster/api/test_shared_memory.py shares memory in both.
 test-asan-real test-tsan-real: test-%-real: compile-%

@@ -21,19 +21,19 @@ beside() {
   if side_by_side; then "$@" & else "$@"; fi
 }
 
-# placed all|spare|SHARE COMMAND...
+# placed all|shared|SHARE COMMAND...: a `shared` stage may use every core, but has jobs for only a third, to save memory.
 placed() {
   local place=$1 first end
   shift
   if ! side_by_side || [ "$place" = all ]; then
     "$@"
-  elif [ "$place" = spare ]; then
-    JOBS=$((${#cores[@]} / 2)) nice -n 19 "$@"
+  elif [ "$place" = shared ]; then
+    JOBS=$((${#cores[@]} / 3)) "$@"
   else
     read -r first end <<<"${shares[$place]}"
     first=$((first * ${#cores[@]} / 32)) end=$((end * ${#cores[@]} / 32))
     local count=$((end - first))
-    JOBS=$count TEST_JOBS=$count ENGINE_JOBS=$((count * 2 / 3)) \
+    JOBS=$count TEST_JOBS=$((count / 2)) ENGINE_JOBS=$((count / 2)) \
       taskset -c "$(IFS=,; echo "${cores[*]:first:count}")" "$@"
   fi
 }

@@ -112,3 +112,23 @@ The host took half of the processors' time, and the audit ran beside it. After 1
 | `test_the_objects_of_a_put_many_do_not_refuse_each_other_on_tiny_nodes`, under TSan | One put in 100 ended with "put it again" |
 
 The last is a fault of the product, by its message the one in [seed 40000197](seeds.md). It is still open, so that test is now an expected failure when that is its only error. The other four are unchanged.
+
+## Four rounds, in place of everything at once
+
+A run of `cf6c2b8b` took 50 minutes and failed five stages. Most stages were charged twice their usual processor time, so the host had taken about half.
+
+| Stage | Failure | Cause |
+| --- | --- | --- |
+| `test-tsan` | Over 30 pools did not start in 60 s | [Too little of a core, and costly waits for SQLite's lock](bugs/waiting-for-sqlite.md) |
+| `simulator-tsan` | Its log was not kept | Its longest shards take 440 s on a good day, so probably the 900 s timeout |
+| `test` | A doctored record passed | [The test was wrong](steady-tests.md) |
+| `test-asan`, `test-engines` | Their logs were not kept | Not known |
+
+The design above had three wrong guesses.
+
+- **That work at the lowest priority is free.** With 8 or 16 cores spinning, the host took 0.3% of their time. With 32 it took 11%, and at other hours half. It takes that from the tests' cores too.
+- **That `nice` orders all processes.** With the kernel's autogroups it orders only those of one session. Each server has its own session, while every test's client shared one with 48 compilers and simulators.
+- **That one core is enough for a worker.** Under TSan an idle meta server takes 0.17 of a core, for the timers of its 256 shards and its polls of the ledger.
+
+So tests of real processes now have two cores for each worker, and nothing else runs beside them. That leaves cores idle, and gives up the aim of 20 minutes. No check was dropped.
+Under a sanitizer, a shard of the simulator may now take 3,000 s of real time. Its limits in simulated time are unchanged.
