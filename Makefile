@@ -11,7 +11,7 @@ ON_WHEEL := PYTHONPATH=$(CURDIR)/build-wheel/installed RANGEWELL_BUILD=$(CURDIR)
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench bench-engines bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
+.PHONY: all demo bench bench-engines bench-lmcache figures test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
 .PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
@@ -50,6 +50,11 @@ bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own
 	@scripts/install-peers.sh
 	@scripts/install-engines.sh
 	@.venv-engines/bin/python bench/engines/lmcache_stores.py $(BENCH_FLAGS)
+
+figures: ## Write the tables and plots of docs/performance.md and docs/scaling.md from bench/results/
+	@scripts/install-deps.sh figures
+	$(VENV_PYTHON) -B bench/figures/tables.py
+	$(VENV_PYTHON) -B bench/figures/plots.py
 
 test: test-deps compile ## Run the C++ tests, then those on pools of real processes, with shared memory and without
 	ctest --preset release -j $(TEST_JOBS)
