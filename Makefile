@@ -79,7 +79,7 @@ test-large: test-deps all ## Restart the meta servers of a pool of a million obj
 	$(VENV_PYTHON) -m pytest tests/large
 
 # It needs root and measures time, so .ci/run has only its self-test.
-audit: configure ## Check a pool of real processes under faults against every promise (as root; 10 minutes on 8 cores)
+audit: configure ## Check a pool of real processes under faults against every promise (as root; 30 minutes on 8 cores)
 	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared
 	$(VENV_PYTHON) -B tests/audit/run.py $(AUDIT_FLAGS)
 

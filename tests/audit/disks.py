@@ -1,6 +1,7 @@
 """Scenarios in which nodes have drives."""
 
 import shutil
+import signal
 from random import Random
 from time import sleep
 
@@ -56,12 +57,11 @@ def disks_crash(pool: Cluster, rng: Random) -> None:
     keys = _fill(pool, client, "single", 1000, 1)
     client.run("repeat", work.read_one_of, 50, keys, (0.25, 1.0))
 
-    def saved() -> float:
-        return pool.metric(pool.nodes, "node_disk_replicas")
-
     for names in [rng.choice(pool.nodes)], rng.sample(pool.nodes, 2), pool.nodes + pool.metas:
         require(wait_until(lambda: not pool.metric(pool.nodes, "node_disk_unlabelled"), 10), "the drives are labelled")
-        before = saved()
+        nodes = [name for name in names if name in pool.nodes]
+        saved, addresses = pool.metric(nodes, "node_disk_replicas"), set(map(pool.listen, nodes))
+        theirs = {key for key, holders in client.run(work.stat_all, keys).items() if addresses & set(holders)}
         with pool.killed(*names):
             for one, other in zip(*map(pool.drives, names)) if len(names) == 2 else []:
                 aside = one.rename(one.with_name("aside"))
@@ -69,7 +69,7 @@ def disks_crash(pool: Cluster, rng: Random) -> None:
                 aside.rename(other)
             sleep(rng.choice([0, 4, 15]))
         sleep(QUIET + 4)
-        short = max(0, before - len(client.run(work.read_all, keys, 8.0)))
+        short = max(0, saved - len(theirs.intersection(client.run(work.read_all, keys, 8.0))))
         pool.writer.probe("disks_return", f"saved objects lost by a crash of {names}", 0, short)
     finish(pool, calm=QUIET)
 
@@ -143,4 +143,47 @@ def disks_drain(pool: Cluster, rng: Random) -> None:
         sleep(25)
         short = sum(len(set(holders) - {pool.listen("node1")}) < 2 for holders in client.run(work.stat_all, keys).values())
         pool.writer.probe("rebuilt_in_time", "objects with one replica 25 s after a death", 0, short)
+    finish(pool, calm=0)
+
+
+@scenario("disks_ledger_forgets", cores=1, seconds=100, disk="64MiB", **{**SMALL, "nodes": 4, "etcds": 0})
+def disks_ledger_forgets(pool: Cluster, rng: Random) -> None:
+    """While a node with drives is dead, the ledger loses some removes; and then the pool is replaced."""
+    client = pool.client()
+    keys = _fill(pool, client, "pair", 500, 2)
+    client.run("repeat", work.read_one_of, 50, keys, (0.25, 1.0))
+    with pool.killed(rng.choice(pool.nodes)):
+        earlier = pool.copy_ledger()
+        require(set(client.run(work.remove_all, keys[::2], 20.0)) == {"ok"}, "the removes are acknowledged")
+        with pool.fault("wipe", pool.metas, ["F12", "D20"]), pool.killed(*rng.sample(pool.metas, rng.randrange(3))):
+            pool.roll_ledger_back(earlier)
+    with pool.fault("wipe", pool.metas, ["F12", "D20"]):
+        sleep(QUIET)
+    sleep(20)
+    pool.writer.probe("survives_wipe", "the objects left", keys[1::2], client.run(work.read_all, keys, 8.0))
+    with pool.fault("new_pool", pool.hosts, ["D3", "D20"]):
+        with pool.killed(*pool.nodes, *pool.metas):
+            pool.init("--replace")
+        pool.await_ready(pool.nodes + pool.metas)
+    sleep(14)
+    pool.writer.probe("new_pool", "the earlier pool's objects", [], pool.client().run(work.read_all, keys, 8.0))
+    finish(pool, calm=0)
+
+
+@scenario("disks_budget", cores=1, seconds=30, disk="16MiB", **{**SMALL, "memory": "8MiB"})
+def disks_budget(pool: Cluster, rng: Random) -> None:
+    """Puts ask for several days' worth of writes, before and after the nodes restart."""
+    client, day, written = pool.client(), 2 * len(pool.nodes) << 24, 0.0
+    for turn in "before", "after":
+        with pool.fault("kill", pool.nodes, ["D16"]):
+            for node in pool.nodes:
+                pool.end(node, signal.SIGTERM)
+                pool.start(node, "--disk-writes-per-day=1")
+            pool.await_ready(pool.nodes)
+        client.run("repeat", work.put_fresh, 50, "wide")
+        sleep(8)
+        client.run("stop")
+        written += pool.metric(pool.nodes, "node_disk_written_bytes_total")
+        require(written > day / 2, "the budget is in use")
+        pool.writer.probe("disk_budget", f"bytes over a day's, {turn} a restart", 0, max(0, written - day))
     finish(pool, calm=0)

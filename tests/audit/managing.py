@@ -53,6 +53,21 @@ def expiry_chaos(pool: Cluster, rng: Random) -> None:
     _finish(pool)
 
 
+@scenario("expiry_after_waiting", cores=1, seconds=45, nodes=3, metas=2, etcds=1, custodians=True)
+def expiry_after_waiting(pool: Cluster, rng: Random) -> None:
+    """A put waits for the meta servers for longer than its ttl, which must count only from its commit."""
+    client, reader = pool.client(), pool.client("node0")
+    for keys in ["fill/waited"], [f"small/waited.{number}" for number in range(40)]:
+        reader.run("repeat", work.read_one_of, 50, keys, (0.05, 1.0))
+        with pool.killed(*pool.metas):
+            client.send("put_many", keys, 30.0, None, 6.0)
+            sleep(7)
+        require(set(client.result()) == {"ok"}, "the puts outlast the outage")
+        pool.writer.probe("whole_ttl", "objects just after their put", len(keys), len(client.run(work.read_all, keys)))
+        sleep(9)
+    finish(pool, calm=0)
+
+
 @scenario("quota_faults", cores=1, seconds=60, nodes=3, metas=2, etcds=1, custodians=True)
 def quota_faults(pool: Cluster, rng: Random) -> None:
     """The namespace's objects take nine tenths of its quota. No fault may cost it one."""
