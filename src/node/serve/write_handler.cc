@@ -137,7 +137,7 @@ void WriteHandler::Receive() {
   const Time now = worker_.loop().Now();
   if (progress == wire::Progress::kFailed) {
     if (!write_->out_of_room()) return session_.Close();
-    return write_->AwaitsRoom() ? AwaitRoom(&WriteHandler::Receive) : Refuse(wire::BUSY, kNoRoom);
+    if (!write_->AwaitsRoom()) return Refuse(wire::BUSY, kNoRoom);
   }
   if (progress == wire::Progress::kDone) return session_.AwaitMessage();
   // A writer that reads no acknowledgements gets no more of them.
@@ -147,6 +147,7 @@ void WriteHandler::Receive() {
     AddAck(write_->received());
     session_.SendWhileReading();
   }
+  if (write_->out_of_room()) return AwaitRoom(&WriteHandler::Receive);
   stream.WhenReadable(session_.InTurn([this] { Receive(); }));
 }
 
