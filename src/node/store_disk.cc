@@ -82,24 +82,42 @@ std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
   return *std::exchange(recovered_, std::nullopt);
 }
 
-// They were never readable in this run, so no owner is told.
+// It was never readable in this run, so no owner is told.
+void Store::Disk::DisownCopy(Replica& replica) {
+  tier_.EraseCopy(replica);
+  if (replica.memory == nullptr) store_.Unlist(replica, ReplicaEvent::kEvicted);
+}
+
 void Store::Disk::Disown(const DiskLog& log) {
   while (true) {
     std::lock_guard lock(store_.mutex_);
     Replica* replica = tier_.OldestOn(&log);
     if (replica == nullptr) return;
-    tier_.EraseCopy(*replica);
-    if (replica->memory == nullptr) store_.Unlist(*replica, ReplicaEvent::kEvicted);
+    DisownCopy(*replica);
   }
 }
 
-void Store::Disk::WriteLabels(uint64_t number, const std::string& control) {
-  for (DiskLog* log : tier_.logs()) {
-    log->WriteLabel([&] {
-      std::lock_guard lock(store_.mutex_);
-      return storage::Label{number, control, tier_.LiveOn(*log)};
-    });
+void Store::Disk::Disown(const DiskLog& log, uint32_t shard) {
+  for (const Holding& holding : store_.ListShard(shard)) {
+    std::lock_guard lock(store_.mutex_);
+    Replica* replica = store_.FindPublished(holding.version);
+    const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+    if (copy && &copy->log == &log) DisownCopy(*replica);
   }
+}
+
+const DiskLog* Store::Disk::LogOf(const Version& version) const {
+  std::lock_guard lock(store_.mutex_);
+  const Replica* replica = store_.FindPublished(version);
+  const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+  return copy ? &copy->log : nullptr;
+}
+
+void Store::Disk::WriteLabel(DiskLog& log, uint64_t number, const std::string& control) {
+  log.WriteLabel([&] {
+    std::lock_guard lock(store_.mutex_);
+    return storage::Label{number, control, tier_.LiveOn(log)};
+  });
 }
 
 size_t Store::Disk::PagesForRepairs() const {
@@ -183,6 +201,8 @@ void Store::Disk::Unreadable(const DiskCopy& copy) {
 void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskPin& copy) {
   if (promoting_ || replica.size > store_.capacity() / kLargestPromotionOneIn) return;
   if (replica.reads()->recent(Now()) < kPromoteFromReads) return;
+  // Without a lease its disk may yet be disowned.
+  if (!store_.leases_.Cover(replica.key_hash(), Now())) return;
   promoting_ = true;
   copy->log.Post([this, copy] { BeginPromotion(copy); });
 }

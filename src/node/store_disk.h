@@ -16,7 +16,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // Without the store's lock. Has enough be outgoing for this many pages and for the puts that follow.
   void SaveAhead(const Arrival& arrival, size_t page_count);
 
-  // These four are for DiskLabels, and are without the lock too.
+  // These are for DiskLabels, and are without the lock too.
   struct Recovered {
     storage::DiskLog* log = nullptr;
     uint64_t number = 0;  // This and the next are its label's.
@@ -27,7 +27,9 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void Recover(const std::function<void()>& scanned);
   std::vector<Recovered> EndRecovery();      // A drive that has not answered by now counts as empty.
   void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
-  void WriteLabels(uint64_t number, const std::string& control);
+  void Disown(const storage::DiskLog& log, uint32_t shard);
+  const storage::DiskLog* LogOf(const Version& version) const;  // Null unless it has been saved.
+  void WriteLabel(storage::DiskLog& log, uint64_t number, const std::string& control);
 
   // The rest are called with the store's lock held.
   storage::DiskTier& tier() { return tier_; }
@@ -53,6 +55,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void SegmentReused(storage::DiskLog& log, const Version& for_version) override;
   void Unreadable(const storage::DiskCopy& copy) override;
   bool Adopt(storage::DiskLog& log, storage::Listing& listing);
+  void DisownCopy(Replica& replica);
   void KeepToAllowance(Version for_version);
   void LoseCopy(Replica& replica, const Version& for_version);
 

@@ -571,7 +571,7 @@ BUGS = [
     Bug(
         "the log: a node that is not on the roster keeps its replicas",
         "src/meta/ownership/tenure.cc",
-        "if (!views_.IsOnRoster(node, wire::StampOf(report.synced())))",
+        "if (!views_.IsOnRoster(node, synced))",
         "if (false)",
     ),
     Bug(
@@ -770,6 +770,12 @@ BUGS = [
         "disks: kept memory takes any disk",
         "src/node/restart/disk_labels.cc",
         "|| found.number != kept.last_label()",
+        "",
+    ),
+    Bug(
+        "disks: one vouches for the memory that is kept beside it",
+        "src/meta/ownership/tenure.cc",
+        "&& !report.has_memory_synced()",
         "",
     ),
     Bug(

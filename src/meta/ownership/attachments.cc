@@ -85,6 +85,12 @@ void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news)
   wire::SetStamp(news.mutable_list_from(), base);
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
   attachment.synced = std::max(attachment.synced, base);
+  if (!attachment.memory_synced) return;
+  const Stamp memory_base = log_.draft().base();
+  wire::SetStamp(news.mutable_memory_from(), memory_base);
+  if (*attachment.memory_synced < memory_base) attachment.emptied_in = log_.epoch();
+  // The log keeps the tombstones since then until the inventory has ended.
+  attachment.synced = std::clamp(*attachment.memory_synced, memory_base, attachment.synced);
 }
 
 bool Attachments::MayList(const Attachment& attachment) const {

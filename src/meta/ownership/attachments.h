@@ -23,12 +23,13 @@ struct Attachment {
   };
 
   State state = kDetached;
-  // These six are as it reported them.
+  // These seven are as it reported them.
   bool empty = false;
   uint64_t emptied_in = 0;
   bool has_prepared = false;
   Stamp synced;
   bool from_disk = false;
+  std::optional<Stamp> memory_synced = {};
   std::optional<Stamp> label = Stamp();  // Until it has said, its disks may be of any age.
   bool leased = false;                   // It has said that it has a lease from this attachment.
   // It gave up its leases while it was attached. Having accepted this epoch, and forgotten its view, it can

@@ -71,6 +71,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.synced = wire::StampOf(report.synced());
       attachment.has_prepared = report.has_prepared();
       attachment.from_disk = report.from_disk();
+      if (report.has_memory_synced()) attachment.memory_synced = wire::StampOf(report.memory_synced());
       attachment.label = label;
       attachment.empty = report.empty();
       attachment.emptied_in = report.emptied_in();
@@ -98,15 +99,15 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   views_.NoteMark(node.id, report.mark());
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
-  if (report.from_disk()) {
+  if (report.from_disk() && !report.has_memory_synced()) {
     // Changes leave tombstones for it, on the roster or not. What the index lacks has been a miss already,
     // unless the whole pool has just started, so no call need wait for its inventory.
     if (services_.loop.Now() >= views_.began() + kLeaseWait) NoteKnown(node.id);
     return;
   }
+  const Stamp synced = wire::StampOf(report.has_memory_synced() ? report.memory_synced() : report.synced());
   // Changes have left no tombstones for it.
-  if (!views_.IsOnRoster(node, wire::StampOf(report.synced())))
-    attachments_[node.id].state = Attachment::kToReset;
+  if (!views_.IsOnRoster(node, synced)) attachments_[node.id].state = Attachment::kToReset;
 }
 
 void Tenure::NoteKnown(NodeId node) {

@@ -96,7 +96,7 @@ void OwnerLinks::Start() {
   disk_labels_->WhenRecovered([this] {
     if (resumed_ != kNever) {
       resumed_ = loop_.Now();
-      disk_labels_->Resume(kept_);
+      if (const auto joined = disk_labels_->Resume(Save())) shards_ = ShardTable(*joined, /*damaged=*/true);
     }
     BeginDialing();
   });
@@ -389,12 +389,26 @@ void OwnerLinks::HandleShards(Link& link) {
       for (const Holding& holding : store_.ListShard(shard)) Drop(holding.key, holding.version);
     }
   }
+  JudgeDisks(effects);
   FollowClock(link);
   for (const uint32_t shard : effects.recovered) store_.ObserveRecovery(shard);
   SetLeases();
   SendReports(std::move(effects.reports));
   if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
     link.channel->Send(*first);
+}
+
+void OwnerLinks::JudgeDisks(const ShardTable::Effects& effects) {
+  for (const auto& [shard, oldest_label] : effects.oldest_labels) {
+    if (disk_labels_) disk_labels_->Judge(shard, oldest_label);
+  }
+  // A put may have come between an earlier inventory and a lease that never did.
+  for (const uint32_t shard : effects.emptied_but_for_disks) {
+    for (const Holding& holding : store_.ListShard(shard)) {
+      if (!disk_labels_ || !disk_labels_->Believes(shard, holding.version))
+        Drop(holding.key, holding.version);
+    }
+  }
 }
 
 // A shard that has no owner goes by any server's clock, since polls may renew its lease for hours.

@@ -86,6 +86,7 @@ class OwnerLinks {
   void Detach(const std::set<uint32_t>& shards);
   void Drop(const std::string& key, const Version& version);
   void HandleShards(Link& link);
+  void JudgeDisks(const ShardTable::Effects& effects);
   void FollowClock(const Link& link);
   std::vector<Link*> SendLosses();  // Says to whom.
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);

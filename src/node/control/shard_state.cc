@@ -22,7 +22,9 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       synced_(wire::StampOf(saved.synced())),
       last_lease_(wire::StampOf(saved.last_lease())),
       from_disk_(saved.from_disk()),
-      mark_(saved.mark()) {}
+      mark_(saved.mark()) {
+  if (saved.has_memory_synced()) memory_synced_ = wire::StampOf(saved.memory_synced());
+}
 
 kept::Shard ShardState::Save() const {
   kept::Shard saved;
@@ -34,6 +36,7 @@ kept::Shard ShardState::Save() const {
   wire::SetStamp(saved.mutable_synced(), synced_);
   wire::SetStamp(saved.mutable_last_lease(), last_lease_);
   saved.set_from_disk(from_disk_);
+  if (memory_synced_) wire::SetStamp(saved.mutable_memory_synced(), *memory_synced_);
   *saved.mutable_mark() = mark_;
   return saved;
 }
@@ -60,12 +63,14 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     unreported_ = false;
     if (news.reset()) {
       listed_ = false;
+      memory_synced_.reset();
       emptied_in_ = epoch_;
       view_ = 0;
       EndLease();
     }
     report.set_kind(wire::ShardReport::ATTACHED);
     report.set_from_disk(from_disk_);
+    if (memory_synced_) wire::SetStamp(report.mutable_memory_synced(), *memory_synced_);
     if (label_) wire::SetStamp(report.mutable_label(), *label_);
     report.set_empty(!listed_);
     report.set_emptied_in(emptied_in_);
@@ -103,6 +108,7 @@ void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   Grant(asked);
   synced_ = last_lease_ = {epoch_, owner_clock_ns};
   from_disk_ = false;
+  memory_synced_.reset();
 }
 
 void ShardState::ExtendLease(Time asked, Time now) {
@@ -131,11 +137,16 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
   return report;
 }
 
-bool ShardState::BeginInventory(Stamp base, Time now) {
-  const bool behind = std::exchange(listed_, true) && synced_ < base && now >= lease_ends();
-  synced_ = std::max(synced_, base);
-  if (behind) emptied_in_ = epoch_;
-  return behind;
+bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
+  const bool was_away = std::exchange(listed_, true) && now >= lease_ends();
+  const auto catch_up = [&](Stamp& synced, Stamp base) {
+    const bool behind = was_away && synced < base;
+    synced = std::max(synced, base);
+    if (behind) emptied_in_ = epoch_;
+    return behind;
+  };
+  const bool missed_changes = catch_up(synced_, wire::StampOf(news.list_from()));
+  return memory_synced_ ? catch_up(*memory_synced_, wire::StampOf(news.memory_from())) : missed_changes;
 }
 
 }  // namespace rangewell::node

@@ -21,6 +21,7 @@ class ShardState {
   uint64_t term() const { return term_; }
   uint64_t view() const { return view_; }  // Its tag.
   bool from_disk() const { return from_disk_; }
+  bool only_from_disk() const { return from_disk_ && !memory_synced_; }
   Time lease_ends() const;
   bool LeaseIsOverdue(Time now) const;
 
@@ -39,7 +40,8 @@ class ShardState {
   std::optional<wire::ShardReport> TakeProgress();
 
   // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
-  bool BeginInventory(Stamp base, Time now);
+  // If it has kept memory beside disks that are yet to be judged, the answer is for that memory.
+  bool BeginInventory(const wire::ShardNews& news, Time now);
   // Of the oldest label on the drives that take labels, if there are any.
   void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
   void EndLease() { granted_ = renewed_until_ = kLongAgo; }
@@ -55,7 +57,8 @@ class ShardState {
   uint64_t emptied_in_ = 0;
   Stamp synced_;
   Stamp last_lease_;        // The same, but it is never raised to a base.
-  bool from_disk_ = false;  // As in a ShardReport.
+  bool from_disk_ = false;  // This and the next are as in a ShardReport.
+  std::optional<Stamp> memory_synced_;
   std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
 

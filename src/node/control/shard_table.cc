@@ -30,7 +30,9 @@ ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaH
     state->TakeNews(news);
     if (!news.has_list_from()) continue;
     if (now >= state->lease_ends()) effects.without_relays.insert(news.index());
-    if (state->BeginInventory(wire::StampOf(news.list_from()), now)) effects.emptied.insert(news.index());
+    if (state->BeginInventory(news, now))
+      (state->only_from_disk() ? effects.emptied_but_for_disks : effects.emptied).insert(news.index());
+    if (state->from_disk()) effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
     effects.to_list[news.index()] = state->term();
   }
 

@@ -17,7 +17,9 @@ class ShardTable {
     std::set<uint32_t> detached;
     std::set<uint32_t> without_relays;  // No tombstone ends a relay, so they go once a lease has run out.
     std::set<uint32_t> emptied;
-    std::set<uint32_t> recovered;  // What it found of these on its disks becomes readable.
+    std::map<uint32_t, Stamp> oldest_labels;  // A disk with an older one loses what it brought of that shard.
+    std::set<uint32_t> emptied_but_for_disks;  // Those that are still believed.
+    std::set<uint32_t> recovered;              // What it found of these on its disks becomes readable.
     std::map<uint64_t, std::vector<wire::ShardReport>> reports;  // By server.
     std::map<uint32_t, uint64_t> to_list;                        // With their terms.
   };

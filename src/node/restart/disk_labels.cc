@@ -20,23 +20,30 @@ constexpr Duration kAwaitLastLabelFor = 10s;
 
 Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.last_lease()); }
 
-// It knows all that its latest label does, and may have missed any change since its earliest.
-void Merge(kept::Shard& shard, const kept::Shard& other) {
-  const Stamp earliest = std::min(LastLeaseOf(shard), LastLeaseOf(other));
+// The shard knows all that its latest label does, and may have missed any change since its earliest.
+void Merge(kept::Shard& shard, const kept::Shard& label) {
+  if (shard.listed() && !shard.from_disk()) *shard.mutable_memory_synced() = shard.synced();
+  if (!shard.from_disk() || LastLeaseOf(label) < wire::StampOf(shard.synced()))
+    *shard.mutable_synced() = label.last_lease();
+  shard.set_from_disk(true);
+  shard.set_listed(true);
   const auto progress = [](const kept::Shard& of) {
     return std::tuple(of.epoch(), of.mark().position().epoch(), of.mark().position().index());
   };
-  if (progress(other) > progress(shard)) shard = other;
-  wire::SetStamp(shard.mutable_last_lease(), earliest);
+  if (progress(label) <= progress(shard)) return;
+  shard.set_epoch(label.epoch());
+  shard.set_term(label.term());
+  shard.set_emptied_in(std::max(shard.emptied_in(), label.emptied_in()));
+  *shard.mutable_mark() = label.mark();
+  // The process that wrote the label may still be running.
+  for (wire::View& view : *shard.mutable_mark()->mutable_views()) view.clear_has_this_node();
 }
 
-// The process that wrote the label had another clock, and may still be running.
-void PassToHeir(kept::Shard& shard) {
-  shard.set_from_disk(true);
-  shard.set_listed(true);
-  *shard.mutable_synced() = shard.last_lease();
-  shard.set_claimed_until_ns(kLongAgo.time_since_epoch().count());
-  for (wire::View& view : *shard.mutable_mark()->mutable_views()) view.clear_has_this_node();
+// A drive's label gets no later until its shard has a lease. Meanwhile kept memory may be saved to it too.
+void HoldBack(kept::Shard& shard, const kept::Shard& found) {
+  if (!shard.from_disk() || !found.from_disk()) return;
+  if (!shard.has_memory_synced() || LastLeaseOf(found) < LastLeaseOf(shard))
+    *shard.mutable_last_lease() = found.last_lease();
 }
 
 }  // namespace
@@ -71,45 +78,72 @@ void DiskLabels::EndRecovery() {
   std::exchange(on_recovered_, nullptr)();
 }
 
-void DiskLabels::Disbelieve(absl::FunctionRef<bool(const Found&)> chosen, std::string_view why) {
-  for (Found& found : found_) {
-    if (found.replicas == 0 || !chosen(found)) continue;
-    spdlog::warn("dropping the {} replicas on {}, since {}", std::exchange(found.replicas, 0),
-                 found.log->name(), why);
-    disk_.Disown(*found.log);
+void DiskLabels::TakeFound(uint64_t pool_id, int shard_count) {
+  taken_.clear();
+  for (Found& found : std::exchange(found_, {})) {
+    if (found.replicas == 0) continue;
+    if (found.control.allegiance().pool_id() == pool_id && found.control.shards_size() == shard_count) {
+      taken_.push_back(std::move(found));
+    } else {
+      spdlog::warn("dropping the {} replicas on {}, since they are of another pool", found.replicas,
+                   found.log->name());
+      disk_.Disown(*found.log);
+    }
   }
-  std::erase_if(found_, [](const Found& found) { return found.replicas == 0; });
 }
 
-void DiskLabels::Resume(const kept::Control& kept) {
-  Disbelieve(
-      [&](const Found& found) {
-        return found.control.incarnation() != kept.incarnation() || found.number != kept.last_label();
-      },
-      "it is not as this node left it");
-  found_.clear();
+std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   first_number_ = std::max(first_number_, kept.last_label() + 1);
   next_label_ = loop_.Now();
+  TakeFound(kept.allegiance().pool_id(), kept.shards_size());
+  std::optional<kept::Control> joined;
+  for (Found& found : taken_) {
+    const bool other = found.control.incarnation() != kept.incarnation() || found.number != kept.last_label();
+    for (int i = 0; i < kept.shards_size(); ++i) {
+      kept::Shard& label = *found.control.mutable_shards(i);
+      label.set_from_disk(other || kept.shards(i).from_disk());
+      if (!label.from_disk()) continue;
+      if (!joined) joined = kept;
+      Merge(*joined->mutable_shards(i), label);
+    }
+  }
+  return joined;
 }
 
 std::optional<kept::Control> DiskLabels::Inherit(uint64_t pool_id, int shard_count) {
   next_label_ = loop_.Now() + kHeartbeatInterval;
-  Disbelieve(
-      [&](const Found& found) {
-        return found.control.allegiance().pool_id() != pool_id || found.control.shards_size() != shard_count;
-      },
-      "they are of another pool");
-  if (found_.empty()) return std::nullopt;
-  const uint64_t latest = std::ranges::max_element(found_, {}, &Found::number)->number;
-  Disbelieve([&](const Found& found) { return found.number + kMaxBehind / kLabelSavesEvery < latest; },
-             "it is older than this node's other disks");
-
-  kept::Control inherited = found_.front().control;
-  for (const Found& found : std::exchange(found_, {})) {
-    for (int i = 0; i < shard_count; ++i) Merge(*inherited.mutable_shards(i), found.control.shards(i));
+  TakeFound(pool_id, shard_count);
+  if (taken_.empty()) return std::nullopt;
+  kept::Control inherited;
+  for (int i = 0; i < shard_count; ++i) {
+    kept::Shard& shard = *inherited.add_shards();
+    shard.set_claimed_until_ns(kLongAgo.time_since_epoch().count());
+    for (Found& found : taken_) {
+      found.control.mutable_shards(i)->set_from_disk(true);
+      Merge(shard, found.control.shards(i));
+    }
+    *shard.mutable_last_lease() = shard.synced();
   }
-  std::ranges::for_each(*inherited.mutable_shards(), PassToHeir);
   return inherited;
+}
+
+void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
+  for (Found& found : taken_) {
+    kept::Shard& label = *found.control.mutable_shards(static_cast<int>(shard));
+    if (!label.from_disk() || LastLeaseOf(label) >= oldest_label) continue;
+    if (!std::exchange(found.refused, true)) {
+      spdlog::warn(
+          "dropping replicas on {}, since the pool no longer knows which changes that disk has missed",
+          found.log->name());
+    }
+    disk_.Disown(*found.log, shard);
+    label.set_from_disk(false);
+  }
+}
+
+bool DiskLabels::Believes(uint32_t shard, const Version& version) const {
+  const auto found = std::ranges::find(taken_, disk_.LogOf(version), &Found::log);
+  return found != taken_.end() && found->control.shards(static_cast<int>(shard)).from_disk();
 }
 
 void DiskLabels::Tick() {
@@ -133,9 +167,19 @@ void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
   while (!recent_.empty() && recent_.front().first + kMaxBehind < loop_.Now()) recent_.pop_front();
-  kept::Control& control = recent_.emplace_back(loop_.Now(), hooks_.control()).second;
-  disk_.WriteLabels(last_number_, control.SerializeAsString());
-  for (kept::Shard& shard : *control.mutable_shards()) shard.clear_mark();
+  const kept::Control control = hooks_.control();
+  kept::Control& oldest = recent_.emplace_back(loop_.Now(), control).second;
+  for (storage::DiskLog* log : logs_) {
+    kept::Control label = control;
+    const auto found = std::ranges::find(taken_, log, &Found::log);
+    for (int i = 0; found != taken_.end() && i < label.shards_size(); ++i) {
+      HoldBack(*label.mutable_shards(i), found->control.shards(i));
+      if (LastLeaseOf(label.shards(i)) < LastLeaseOf(oldest.shards(i)))
+        *oldest.mutable_shards(i) = label.shards(i);
+    }
+    disk_.WriteLabel(*log, last_number_, label.SerializeAsString());
+  }
+  for (kept::Shard& shard : *oldest.mutable_shards()) shard.clear_mark();
 }
 
 void DiskLabels::ReportOldest() {

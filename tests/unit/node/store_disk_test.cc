@@ -34,8 +34,13 @@ class StoreWithDisk : public testing::Test {
     store_->AddDrives({{drives_.begin(), drives_.end()}, writes_per_day}, /*log_id=*/100 * ++runs_);
   }
 
+  void BeginLabels(const std::string& control = "") {
+    ++labels_;
+    for (auto* log : store_->disk()->tier().logs()) store_->disk()->WriteLabel(*log, labels_, control);
+  }
+
   void Label(const std::string& control = "") {
-    store_->disk()->WriteLabels(++labels_, control);
+    BeginLabels(control);
     RunDrives();
   }
 
@@ -324,6 +329,18 @@ TEST_F(StoreWithDisk, AnObjectThatIsReadAgainAndAgainReturnsToMemoryAndEvictsNot
   EXPECT_EQ(store_->stats().evictions, 0U);
 }
 
+// Its disk may yet be refused, and a copy in memory would outlive that.
+TEST_F(StoreWithDisk, NoObjectReturnsToMemoryWithoutALease) {
+  Start(4 * kMiB, 64 * kMiB);
+  PushOut(Put());
+  store_->leases().Set(std::array{kLongAgo});
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(store_->Open(VersionFor(0), Store::kRead).on_disk);
+    RunDrives();
+  }
+  EXPECT_FALSE(store_->Peek(VersionFor(0)));
+}
+
 TEST_F(StoreWithDisk, AnObjectThatIsReadNowAndThenOutlivesTheLog) {
   Start(4 * kMiB, 32 * kMiB);
   for (Put(); puts_ < 2000; Put(), now_ += 1s) {
@@ -409,7 +426,7 @@ TEST_F(StoreWithDisk, ACrashAtAnyMomentLeavesNothingListedThatWasOverwrittenOrDr
     const std::set<uint64_t> labelled = Saved();
     for (uint64_t left = random_() % 30; left > 0; --left) Put();
     PutAlone(), PutAlone();
-    store_->disk()->WriteLabels(++labels_, "");
+    BeginLabels();
     for (uint64_t left = random_() % 12; left > 0 && !drives_[0]->pending.empty(); --left)
       drives_[0]->RunOne(random_() % drives_[0]->pending.size());
     const std::set<uint64_t> at_crash = Saved();

@@ -20,6 +20,7 @@ class Disks : public Story {
            .drives = drives.value_or(1 + GetParam() % 2),
            .drift_ppm = 40'000});
     for (Program& node : sim->nodes()) {
+      node.refitted = true;
       for (Medium& medium : node.media) medium.one_write_fails_in = 0;
     }
     sim->RunFor(12s);  // The first views are retired.
@@ -71,6 +72,47 @@ class Disks : public Story {
     node.media = backup;
     sim->Start(node);
     ASSERT_TRUE(node.unjudged.contains(version));
+  }
+
+  // It keeps its memory, and is left paused. `media` gets the disks that it had.
+  void SwapDisks(Program& node, std::vector<Medium>& media) {
+    const auto before = node.node->store().List();
+    sim->StopToRestart(node, [&](node::KeptMemory&) { node.media.swap(media); });
+    Until([&] { return node.paused(); });
+    for (const node::Holding& held : before) {
+      if (node.node->store().Find(held.version)) continue;
+      sim->on_replica(node, {node::ReplicaEvent::kDamaged, held.key, held.version, {}});
+      sim->on_lost_by_drive(node, {held.version});
+    }
+  }
+
+  // Gives another node than the holder, which has "in memory" there. With even seeds it has no disks.
+  Program& BeginWithKeptMemory() {
+    BeginWithOneCopy();
+    Program& node = NodeOtherThan(*holder);
+    if (GetParam() % 2 == 0) {
+      sim->Kill(node);
+      node.media.clear();
+      sim->Start(node);
+      sim->RunFor(3s);
+    }
+    EXPECT_TRUE(Put("in memory", /*replicas=*/3).yes);
+    return node;
+  }
+
+  // With the later seeds it restarts once more, before any owner has judged its disks.
+  void ResumeFromBackup(Program& node) {
+    SwapDisks(node, backup);
+    ASSERT_TRUE(node.unjudged.contains(version));
+    if (GetParam() > 2) {
+      CutFromMetas(node);
+      sim->Resume(node);
+      sim->RunFor(2s);
+      sim->StopToRestart(node);
+      Until([&] { return node.paused(); });
+      Heal();
+    }
+    sim->Resume(node);
   }
 
   static bool HasLease(Program& node) { return node.node->store().leases().CoverAll(node.process->Now()); }
@@ -313,7 +355,7 @@ TEST_P(Disks, AnotherPoolsAreEmptiedAndUsed) {
   PutUntil([&] { return holder->node->stats().demotions > 0; });
 }
 
-TEST_P(Disks, KeptMemoryTakesNoOtherDiskThanItLeft) {
+TEST_P(Disks, KeptMemoryBringsBackNothingFromAnOldCopy) {
   BeginWithOneCopy();
   LoseAndReplace([&] { sim->RunFor(kCheckpointed); });
   for (int i = 0; i < puts; ++i) Remove("other " + std::to_string(i));
@@ -325,6 +367,111 @@ TEST_P(Disks, KeptMemoryTakesNoOtherDiskThanItLeft) {
   }
   ASSERT_TRUE(holder->unjudged.contains(version));
   sim->Resume(*holder);
+  ExpectNeverServed(*holder);
+  EXPECT_TRUE(holder->Holds(Latest("in memory").version));
+}
+
+TEST_P(Disks, MayBeMovedToANodeThatKeepsItsMemory) {
+  Program& node = BeginWithKeptMemory();
+  sim->Kill(*holder);
+  backup = holder->media;
+  sim->RunFor(kCheckpointed);
+  ResumeFromBackup(node);
+  ExpectServed(node);
+  EXPECT_TRUE(node.Holds(Latest("in memory").version));
+}
+
+TEST_P(Disks, BringBackNothingRemovedBesideKeptMemory) {
+  Program& node = BeginWithKeptMemory();
+  EXPECT_TRUE(Remove("k").yes);
+  ResumeFromBackup(node);
+  ExpectNeverServed(node);
+}
+
+TEST_P(Disks, OneThatIsTooOldCostsNoKeptMemoryThoughTheCheckpointHasPassedThatToo) {
+  Program& node = BeginWithKeptMemory();
+  LoseAndReplace([&] { sim->RunFor(kCheckpointed); });
+  ResumeFromBackup(node);
+  sim->Pause(node);
+  sim->RunFor(5s);
+  Put("changing"), Remove("changing");
+  sim->RunFor(kCheckpointed);
+  sim->Resume(node);
+  ExpectNeverServed(node);
+  EXPECT_TRUE(node.Holds(Latest("in memory").version));
+}
+
+// The pool has no disks while it removes the object, so nothing calls for a tombstone.
+TEST_P(Disks, DoNotVouchForTheMemoryOfAForgottenNode) {
+  BeginWithOneCopy();
+  for (Program& node : sim->nodes()) sim->Kill(node), node.media.clear(), sim->Start(node);
+  sim->RunFor(kCheckpointed);
+  Put("in memory", /*replicas=*/3);
+  const Version removed = Latest("in memory").version;
+  SwapDisks(*holder, backup);
+  sim->RunFor(kCheckpointed);
+  Client(0).client->ForgetAsync(holder->address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  sim->RunFor(kCheckpointed);
+  const uint64_t tombstones = Total(&Stats::tombstones);
+  EXPECT_TRUE(Remove("in memory").yes);
+  EXPECT_EQ(Total(&Stats::tombstones), tombstones);
+  sim->Resume(*holder);
+  AwaitLease(*holder);
+  EXPECT_FALSE(holder->node->store().Find(removed));
+}
+
+TEST_P(Disks, MayBeLeftOutOfOneStart) {
+  BeginWithOneCopy();
+  Put("in memory", /*replicas=*/3);
+  backup.clear();
+  SwapDisks(*holder, backup);
+  sim->Resume(*holder);
+  AwaitLease(*holder);
+  ResumeFromBackup(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, OutliveALastLabelThatWasNotWritten) {
+  BeginWithOneCopy();
+  for (Medium& medium : holder->media) medium.one_write_fails_in = 1;
+  sim->StopToRestart(*holder);
+  Until([&] { return holder->paused(); });
+  for (Medium& medium : holder->media) medium.one_write_fails_in = 0;
+  sim->Resume(*holder);
+  ExpectServed(*holder);
+}
+
+// With the later seeds the node crashes once more, before any owner has judged them.
+TEST_P(Disks, OfSeveralNodesAreEachJudgedByTheirOwnLabel) {
+  BeginWithOneCopy(/*drives=*/1);
+  LoseAndReplace([&] { sim->RunFor(kCheckpointed); });
+  Program& node = NodeOtherThan(*holder);
+  PutUntil([&] { return node.node->stats().demotions > 0; });
+  sim->RunFor(kLabelled);
+  const uint64_t saved = node.node->stats().disk_replicas;
+  sim->Kill(node);
+  backup.insert(backup.begin() + GetParam() % 2, node.media[0]);
+  sim->RunFor(kCheckpointed);
+  StartFromBackup(node);
+  if (GetParam() > 2) {
+    Until([&] { return Head("k").views().rbegin()->size() == 3; });
+    CutFromMetas(node);
+    sim->RunFor(kLabelled);
+    Restart(node);
+    Heal();
+  }
+  ExpectNeverServed(node);
+  EXPECT_EQ(node.node->stats().disk_replicas, saved);
+}
+
+// A known issue. Nothing holds the checkpoint back for a disk whose node has a successor.
+TEST_P(Disks, OneIsStillEmptiedIfItsNodeHasRunWithoutIt) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  backup = std::exchange(holder->media, {});
+  sim->Start(*holder);
+  sim->RunFor(kCheckpointed);
+  StartFromBackup(*holder);
   ExpectNeverServed(*holder);
 }
 
