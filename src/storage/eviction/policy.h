@@ -4,8 +4,9 @@
 // what it likes in each replica's `policy_state`, and may read the rest of the record: its key, size, last
 // use, read history and followers. tests/unit/storage/fifo_policy.h is a whole policy in 50 lines.
 //
-// A policy only chooses. Whether giving a replica up is safe is decided elsewhere, so a poor policy costs
-// hits and nothing else.
+// A policy only chooses. Whether giving a replica up is safe is decided elsewhere, so no policy can make
+// an answer wrong. But it is the policy that keeps young spares and often read objects, as promises 13 and 15
+// say, and that keeps a quota from evicting other namespaces' objects.
 #pragma once
 
 #include <absl/functional/function_ref.h>
