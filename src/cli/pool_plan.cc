@@ -61,6 +61,10 @@ Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folde
 fs::path LedgerFolder(const fs::path& folder) { return folder / "rangewell-ledger"; }
 fs::path LedgerTlsFolder(const fs::path& folder) { return folder / "rangewell-ledger-tls"; }
 
+fs::path DiskFolder(const fs::path& folder, const Member& node) {
+  return folder / fs::path(node.log).filename().replace_extension("disk");
+}
+
 Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, const launch::PoolKeys& keys,
                           launch::PortReservations& ports) {
   // Only the default pool asks for the default ports. If all did, a new pool would take the port of another's
@@ -114,7 +118,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
                  "--domain", node.name, "--custodian", name};
     if (options.overcommit) node.argv.emplace_back("--overcommit");
     if (options.disk_size > 0) {
-      const auto disk = std::filesystem::path(node.log).replace_extension("disk");
+      const auto disk = DiskFolder(folder, node);
       node.argv.insert(node.argv.end(), {"--disk", disk, "--disk-size", std::to_string(options.disk_size)});
     }
     if (options.share_memory) node.argv.emplace_back("--share-memory");

@@ -21,6 +21,7 @@ struct PoolPlan {
 std::filesystem::path LedgerFolder(const std::filesystem::path& folder);
 // Where it keeps the certificates of an etcd that has its own.
 std::filesystem::path LedgerTlsFolder(const std::filesystem::path& folder);
+std::filesystem::path DiskFolder(const std::filesystem::path& folder, const Member& node);
 
 inline bool IsEtcd(const Member& member) { return member.name.starts_with("etcd:"); }
 

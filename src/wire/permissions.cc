@@ -71,10 +71,9 @@ constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
                                 Repeated(2, Nested(View::kServersFieldNumber, kServer))};
 constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
                                 Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView))};
-constexpr FieldLimit kShardReport[] = {Nested(ShardReport::kMarkFieldNumber, kMark),
-                                       Nested(ShardReport::kSyncedFieldNumber),
-                                       Nested(ShardReport::kMemorySyncedFieldNumber),
-                                       Nested(ShardReport::kLabelFieldNumber)};
+constexpr FieldLimit kShardReport[] = {
+    Nested(ShardReport::kMarkFieldNumber, kMark), Nested(ShardReport::kSyncedFieldNumber),
+    Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber)};
 constexpr FieldLimit kShardReports[] = {
     Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
 constexpr FieldLimit kVote[] = {Bytes(Vote::kViewsFieldNumber, sizeof(uint64_t) * kMaxShards)};

@@ -1,5 +1,6 @@
 // `rangewell up` and `rangewell down`.
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -55,7 +56,17 @@ std::vector<pid_t> Running(const Cluster& cluster, bool etcd) {
   return launch::FindProcesses(command_lines);
 }
 
-// The ledger goes too: what it names was in the nodes' memory.
+// Only those that `up` made. A folder stays if it holds anything else.
+void RemoveDisks(const fs::path& folder, const Cluster& cluster) {
+  for (const Member& member : cluster.processes) {
+    const fs::path disk = DiskFolder(folder, member);
+    if (std::ranges::count(member.argv, disk.string()) == 0) continue;
+    unlink((disk / "rangewell.disk").c_str());
+    rmdir(disk.c_str());
+  }
+}
+
+// The ledger goes too: what it names was in the nodes' memory. No other pool would believe the disks.
 Status Dismantle(const fs::path& folder, const Cluster& cluster) {
   // First, so that the nodes stop for good.
   Status custodian = launch::StopProcesses(launch::FindProcesses({cluster.custodian.argv}), /*grace=*/0s);
@@ -65,6 +76,7 @@ Status Dismantle(const fs::path& folder, const Cluster& cluster) {
   if (!custodian.ok()) return custodian;
   if (!servers.ok()) return servers;
   if (!etcd.ok()) return etcd;
+  RemoveDisks(folder, cluster);
   fs::remove_all(LedgerFolder(folder));
   fs::remove_all(LedgerTlsFolder(folder));
   fs::remove(ClusterFile(folder));
@@ -87,6 +99,10 @@ class LocalPool {
     auto plan = PlanPool(options_, folder_, keys_, ports_);
     if (!plan.ok()) return plan.status();
     cluster_ = plan->cluster;
+    absl::Cleanup on_failure = [this] {
+      children_.clear();
+      RemoveDisks(folder_, cluster_);
+    };
 
     if (Status status = Launch("etcd:"); !status.ok()) return status;
     const InitOptions init{.ledger = plan->ledger,
@@ -98,7 +114,9 @@ class LocalPool {
     if (Status status = Launch("meta:"); !status.ok()) return status;
     if (Status status = Launch("node:"); !status.ok()) return status;
     if (Status status = AwaitServing(); !status.ok()) return status;
-    return WriteCluster(folder_, cluster_);
+    if (Status status = WriteCluster(folder_, cluster_); !status.ok()) return status;
+    std::move(on_failure).Cancel();
+    return {};
   }
 
   const std::string& address() const { return cluster_.address; }
@@ -217,7 +235,8 @@ Status Up(const UpOptions& options) {
     return {Code::kInvalid, fmt::format("{} replicas need as many nodes; raise --nodes, or add --replicas {}",
                                         options.replicas, options.nodes)};
   }
-  if (Status fits = CheckMemoryFits(options.memory, options.nodes); !fits.ok() && !options.overcommit)
+  if (Status fits = CheckMemoryFits(options.memory, options.nodes, options.disk_size > 0 ? 1 : 0);
+      !fits.ok() && !options.overcommit)
     return fits;
   const Result<fs::path> folder = PoolFolder(options.dir);
   if (!folder.ok()) return folder.status();

@@ -126,7 +126,9 @@ int AwaitStop(node::Node& node, const StopSignals& stop) {
 
 Status RunNode(const NodeOptions& options) {
   node::Config config = options.config;
-  if (Status fits = CheckMemoryFits(config.memory, 1); !fits.ok() && !options.overcommit) return fits;
+  if (Status fits = CheckMemoryFits(config.memory, 1, options.disks.size());
+      !fits.ok() && !options.overcommit)
+    return fits;
   config.network_stack = NetworkStack();
   const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();

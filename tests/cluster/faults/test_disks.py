@@ -217,10 +217,23 @@ def test_up_gives_each_node_a_disk_that_only_its_user_can_open(disks):
     cluster = LocalPool(disks / "pool", nodes=2, memory="16MiB", **{"disk-size": "16MiB"})
     try:
         assert metric(cluster, "disk_capacity_bytes") == 2 * 15 * MIB
+        files = list(cluster.directory.glob("*/rangewell.disk"))
+        assert [(file.parent.stat().st_mode | file.stat().st_mode) & 0o77 for file in files] == [0, 0]
     finally:
         cluster.stop()
-    files = list(cluster.directory.glob("*/rangewell.disk"))
-    assert [(file.parent.stat().st_mode | file.stat().st_mode) & 0o77 for file in files] == [0, 0]
+
+
+def test_down_deletes_the_disks_that_up_made_and_no_other_file(disks: Path) -> None:
+    cluster = LocalPool(disks / "pool", nodes=2, memory="16MiB", **{"disk-size": "16MiB"})
+    others = {cluster.directory / "node-0.disk/notes", cluster.directory / "node-7.disk/rangewell.disk"}
+    try:
+        for file in others:
+            file.parent.mkdir(exist_ok=True)
+            file.touch()
+    finally:
+        cluster.stop()
+    assert set(cluster.directory.glob("*.disk/*")) == others
+    assert not (cluster.directory / "node-1.disk").exists()
 
 
 def test_another_pools_disks_are_emptied_and_used(start_pool, disks):

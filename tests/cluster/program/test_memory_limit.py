@@ -24,6 +24,15 @@ def test_more_than_the_host_has_is_refused_with_a_size_that_fits() -> None:
     assert b"TLS needs" in run_program(*node(advice)).stderr
 
 
+def test_what_disks_need_counts(tmp_path: Path) -> None:
+    memory = (HOST - (64 << 20)) // 33 * 32
+    if b"would be killed" in run_program(*node(memory)).stderr:
+        pytest.skip("its control group has less memory than the host")
+    disk = [f"--disk={tmp_path}/disk", "--disk-size=16MiB"]
+    [advice] = re.findall(r"--memory (\w+) would fit", run_program(*node(memory), *disk).stderr.decode())
+    assert b"TLS needs" in run_program(*node(advice), *disk).stderr
+
+
 def test_a_local_pools_nodes_count_together(tmp_path: Path) -> None:
     refusal = run_program("up", "--detach", "--nodes=3", f"--memory={HOST // 3}", f"--dir={tmp_path}")
     run_program("down", f"--dir={tmp_path}")
