@@ -16,6 +16,10 @@ Beside such a disk, kept memory is reported as `memory_synced`, and passes the c
 
 **Tests.** `MayBeMovedToANodeThatKeepsItsMemory`, `MayBeLeftOutOfOneStart`, `OutliveALastLabelThatWasNotWritten` and `NoObjectReturnsToMemoryWithoutALease` failed before.
 `OfSeveralNodesAreEachJudgedByTheirOwnLabel`, `BringBackNothingRemovedBesideKeptMemory` and `DoNotVouchForTheMemoryOfAForgottenNode` guard the new paths.
+The last fails without the roster's check, and `KeptMemoryBringsBackNothingFromAnOldCopy` fails if no disk is refused.
+
+In a throwaway trial, the simulator swapped in copies of any node's disks during restarts with kept memory. Of 1,500 seeds from 25,000,000, none brought a version back or lost one.
+One made a needless repair after a cold takeover. The likely cause is an older rule: once a node has lost some of its disks' replicas, all that it lacks counts as lost, and not as shed.
 
 ## Still open
 

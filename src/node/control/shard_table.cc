@@ -5,6 +5,17 @@
 #include "wire/fields.h"
 
 namespace rangewell::node {
+namespace {
+
+void BeginInventory(ShardState& state, const wire::ShardNews& news, Time now, ShardTable::Effects& effects) {
+  if (now >= state.lease_ends()) effects.without_relays.insert(news.index());
+  if (state.BeginInventory(news, now))
+    (state.only_from_disk() ? effects.emptied_but_for_disks : effects.emptied).insert(news.index());
+  if (state.from_disk()) effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
+  effects.to_list[news.index()] = state.term();
+}
+
+}  // namespace
 
 ShardTable::ShardTable(const kept::Control& saved, bool damaged) {
   for (const kept::Shard& shard : saved.shards()) shards_.push_back({ShardState(shard, damaged)});
@@ -28,12 +39,7 @@ ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaH
     ShardState* state = AttachedTo(server, news.index());
     if (state == nullptr) continue;
     state->TakeNews(news);
-    if (!news.has_list_from()) continue;
-    if (now >= state->lease_ends()) effects.without_relays.insert(news.index());
-    if (state->BeginInventory(news, now))
-      (state->only_from_disk() ? effects.emptied_but_for_disks : effects.emptied).insert(news.index());
-    if (state->from_disk()) effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
-    effects.to_list[news.index()] = state->term();
+    if (news.has_list_from()) BeginInventory(*state, news, now, effects);
   }
 
   const Time asked{Duration(heartbeat.node_clock_ns())};
