@@ -23,6 +23,13 @@ def _fill(pool: Cluster, client: Remote, name: str, count: int, replicas: int | 
     return sorted(client.run(work.stat_all, keys))
 
 
+def _swap_drives(pool: Cluster, nodes: list[str], count: int) -> None:
+    for one, other in list(zip(*map(pool.drives, nodes)))[:count]:
+        aside = one.rename(one.with_name("aside"))
+        other.rename(one)
+        aside.rename(other)
+
+
 @scenario("chaos_disks", cores=2, seconds=150, memory="16MiB", disk="16MiB", full=True, custodians=True)
 def chaos_disks(pool: Cluster, rng: Random) -> None:
     chaos(pool, rng)
@@ -63,15 +70,39 @@ def disks_crash(pool: Cluster, rng: Random) -> None:
         saved, addresses = pool.metric(nodes, "node_disk_replicas"), set(map(pool.listen, nodes))
         theirs = {key for key, holders in client.run(work.stat_all, keys).items() if addresses & set(holders)}
         with pool.killed(*names):
-            for one, other in zip(*map(pool.drives, names)) if len(names) == 2 else []:
-                aside = one.rename(one.with_name("aside"))
-                other.rename(one)
-                aside.rename(other)
+            if len(names) == 2:
+                _swap_drives(pool, names, 2)
             sleep(rng.choice([0, 4, 15]))
         sleep(QUIET + 4)
         short = max(0, saved - len(theirs.intersection(client.run(work.read_all, keys, 8.0))))
         pool.writer.probe("disks_return", f"saved objects lost by a crash of {names}", 0, short)
     finish(pool, calm=QUIET)
+
+
+@scenario("disks_moved_kept", cores=1, seconds=70, disk="128MiB", custodians=True, **SMALL)
+def disks_moved_kept(pool: Cluster, rng: Random) -> None:
+    """Two nodes keep their memory, and swap one drive or both while keys are removed. That may cost no object."""
+    client = pool.client()
+    keys = _fill(pool, client, "single", 1000, 1)
+    client.run("repeat", work.read_one_of, 50, keys, (0.25,))
+    order = rng.sample(pool.nodes, 3)
+    for count in 1, 2:
+        require(wait_until(lambda: not pool.metric(pool.nodes, "node_disk_unlabelled"), 10), "the drives are labelled")
+        nodes, removed = order[count - 1 : count + 1], rng.sample(keys, 100)
+        with pool.fault("move_drives", nodes, ["D15", "D20"]):
+            for node in nodes:
+                pool.end(node, signal.SIGTERM)
+            _swap_drives(pool, nodes, count)
+            client.run(work.remove_all, removed, 20.0)
+            for node in nodes:
+                pool.start(node, same_life=True)
+            sleep(3)
+        sleep(QUIET + 4)
+        found = len(client.run(work.read_all, keys, 8.0))
+        keys = sorted(set(keys) - set(removed))
+        pool.writer.probe("disks_return", f"objects after {count} drives are swapped", len(keys), found)
+    client.run("clear", 30.0)  # No replica log says what left with a drive, so the holders cannot be checked.
+    finish(pool, calm=0)
 
 
 @scenario("disks_copied", cores=1, seconds=110, disk="48MiB", **{**SMALL, "memory": "16MiB"})
