@@ -106,7 +106,7 @@ void Server::Close(uint64_t peer, const std::string& why) {
     node_peers_.erase(node->id);
     membership_->set_nodes_up(node_peers_.size());
     shards_->NodeDown(node->id);
-    quotas_->NodeDown(node->id);
+    quotas_->StopCounting(node->id);
     roster_.Disconnected(*node);
   }
   if (reception_.Forget(peer)) CountReception();
@@ -402,7 +402,10 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
     roster_.TakeHeartbeat(*self.node, std::move(heartbeat));
     address_checks_.Check(*self.node);
     if (self.node->heartbeat.lease_overdue()) shards_->polls().NoteOverdue();
-    if (drain_begins) shards_->ReviewAll();
+    if (drain_begins) {
+      quotas_->StopCounting(self.node->id);
+      shards_->ReviewAll();
+    }
   }
   SendHeartbeat(peer);
 }

@@ -45,6 +45,11 @@ void Store::AddDrives(const storage::DiskOptions& options, uint64_t log_id) {
   disk_ = std::make_unique<Disk>(*this, options, log_id);
 }
 
+void Store::SetIncarnation(Incarnation incarnation) {
+  std::lock_guard lock(mutex_);
+  namespaces_.set_incarnation(incarnation);
+}
+
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   if (adopting_) return nullptr;
   SettleLoans();
@@ -148,8 +153,13 @@ bool Store::Confirm(const std::string& key, const Version& version, std::string_
   std::lock_guard lock(mutex_);
   Replica* replica = FindComplete(key, version, digest);
   if (replica == nullptr || !replica->published()) return false;
-  replica->replica_set = replica_set;
+  SetReplicaSet(*replica, replica_set);
   return true;
+}
+
+void Store::SetReplicaSet(Replica& replica, const ReplicaSet& replica_set) {
+  if (InPolicy(replica)) namespaces_.ChangeReplicaSet(replica, replica_set);
+  replica.replica_set = replica_set;
 }
 
 bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
@@ -158,7 +168,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   Replica* found = FindComplete(key, version, digest);
   if (found == nullptr) return false;
   Replica& replica = *found;
-  replica.replica_set = replica_set;
+  SetReplicaSet(replica, replica_set);
   expiries_.Remove(replica);  // A writer can give the version to a later put.
   replica.set_origin(origin);
   if (replica.published()) {

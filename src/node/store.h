@@ -68,7 +68,7 @@ struct QuotaUse {
     Duration unused_for{};
   };
   uint64_t bytes = 0;
-  uint64_t gone = 0;  // What has left so far.
+  uint64_t gone = 0;  // What has left so far, with surplus copies.
   std::optional<Victim> next = {};
 };
 
@@ -123,6 +123,7 @@ class Store {
   ~Store();
   // Once, before any other call. What memory evicts then goes to the drives.
   void AddDrives(const storage::DiskOptions& options, uint64_t log_id);
+  void SetIncarnation(Incarnation incarnation);  // As in storage::Namespaces.
   class Disk;
   Disk* disk() { return disk_.get(); }  // Null without drives.
 
@@ -280,6 +281,7 @@ class Store {
   Replica* FindPublished(const Version& version) const;
   Replica* FindComplete(const std::string& key, const Version& version, std::string_view digest) const;
   Replica* FindFilledBy(const Version& version, const StoredObject* object) const;
+  void SetReplicaSet(Replica& replica, const ReplicaSet& replica_set);
   void MakeReadable(Replica& replica, Time now);
   void ExpectExpiry(const Replica& replica);  // For each that is published.
   void NoteExpiry(std::string_view key, uint64_t expires_ms);

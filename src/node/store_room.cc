@@ -88,7 +88,7 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step)
     const auto [replica, unfinished] = ChooseVictim(mark);
     if (unfinished) break;
     const Time now = hooks_.now();
-    QuotaUse use{namespaces_.EvictableBytes(mark), namespaces_.BytesGone(mark)};
+    QuotaUse use{namespaces_.CountedBytes(mark), namespaces_.BytesGone(mark)};
     if (replica == nullptr || use.gone >= gone || use.gone + replica->size > gone) {
       if (replica != nullptr) use.next = {replica->size, now - replica->last_used};
       namespaces_.SetAlarm(mark, step);

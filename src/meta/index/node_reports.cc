@@ -48,10 +48,14 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   if (!same) RecallFailures(*entry);
   if (prepared) {
     puts_.CommitFurther(*entry, node, [](bool) {});
-  } else {
-    catalog_.Set(*entry, node, Copy::kHeld);
-    entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+    return true;
   }
+  catalog_.Set(*entry, node, Copy::kHeld);
+  entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  // It must know that it has been replaced before its inventory ends, or it would count against a quota.
+  const Incarnation holder = catalog_.services().roster[node].incarnation();
+  if (std::ranges::count(item.replica_set(), holder) > std::ranges::count(entry->replica_set, holder))
+    catalog_.Order(node, wire::Order::CONFIRM, *entry, {});
   return true;
 }
 

@@ -76,7 +76,7 @@ void Quotas::Account::Forget(NodeId node) {
   by_victim.erase({holder.mapped().victim_used, node});
 }
 
-void Quotas::NodeDown(NodeId node) {
+void Quotas::StopCounting(NodeId node) {
   for (auto& [mark, account] : accounts_) account.Forget(node);
 }
 
@@ -122,7 +122,8 @@ void Quotas::Enforce(uint64_t mark, Account& account) {
 
     wire::Message order;
     order.mutable_trim()->set_mark(mark);
-    order.mutable_trim()->set_gone(holder.gone += cut);
+    // A surplus victim can be larger than all that counts there.
+    order.mutable_trim()->set_gone(holder.gone += std::max(cut, holder.victim_bytes));
     roster_[node].channel->Send(order);
   }
 }

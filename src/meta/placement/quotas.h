@@ -25,7 +25,7 @@ class Quotas {
   bool FollowMap();
   void FillHeartbeat(wire::MetaHeartbeat& heartbeat) const;
   void TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use);
-  void NodeDown(NodeId node);
+  void StopCounting(NodeId node);  // It is down, or has begun to drain.
 
  private:
   struct Holder {

@@ -2,6 +2,10 @@
 
 namespace rangewell::meta {
 
+Time GraceEnds(const NodeInfo& node) {
+  return std::min(node.down_since, node.heartbeat_at + kHeartbeatInterval) + kGrace;
+}
+
 // A holder that was out of touch may have missed a change, so reports can differ. The shorter one shows an
 // eviction that the other does not know of.
 void ReplicaSets::TakeReport(Entry& entry, const ReplicaSet& reported) {
@@ -21,11 +25,31 @@ void ReplicaSets::Update(Entry& entry) {
     if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
   }
 
-  if (!std::exchange(entry.holders_out_of_date, false) && members == before) return;
-  // A holder that is down is told when its next inventory shows the old set.
+  if (std::exchange(entry.holders_out_of_date, false) || members != before) TellHolders(entry, before);
+}
+
+// A holder that is down is told when its next inventory shows the old set.
+void ReplicaSets::TellHolders(Entry& entry, const ReplicaSet& before) {
+  const auto listens = [&](const Copy& copy) { return copy.state == Copy::kHeld && roster_[copy.node].up(); };
+  const auto places_gained = [&](const Copy& copy) {
+    const Incarnation holder = roster_[copy.node].incarnation();
+    return std::ranges::count(entry.replica_set, holder) - std::ranges::count(before, holder);
+  };
+  const auto still_counts = [&](const Copy& copy) {
+    return listens(copy) && places_gained(copy) < 0 && !roster_[copy.node].draining();
+  };
+  const bool newcomers_wait = std::ranges::any_of(entry.copies, still_counts);
+  const auto tell_again = [this](Entry* told, wire::Response*) {
+    if (told == nullptr) return;
+    told->holders_out_of_date = true;
+    Update(*told);
+  };
   for (const Copy& copy : entry.copies) {
-    if (copy.state == Copy::kHeld && roster_[copy.node].up())
+    if (still_counts(copy)) {
+      catalog_.Order(copy.node, wire::Order::CONFIRM, entry, tell_again);
+    } else if (listens(copy) && !(newcomers_wait && places_gained(copy) > 0)) {
       catalog_.Order(copy.node, wire::Order::CONFIRM, entry, {});
+    }
   }
 }
 
@@ -47,6 +71,12 @@ bool ReplicaSets::IsSound(const Entry& entry, Incarnation member) const {
   return copy != nullptr && copy->state == Copy::kHeld;
 }
 
+bool ReplicaSets::MayBeBackSoon(Incarnation member) const {
+  const NodeInfo* node = roster_.FindIncarnation(member);
+  return node != nullptr && !catalog_.attached(node->id) &&
+         (node->up() || catalog_.services().loop.Now() < GraceEnds(*node));
+}
+
 // A holder that is no member has finished a repair, or has come back after it was replaced.
 void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   ReplicaSet& members = entry.replica_set;
@@ -63,6 +93,7 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   if (!holder.stays() && !members.empty()) return;
   // A member that was away may have come back to find that its domain has another.
   const auto needed = [&](const Incarnation& member) {
+    if (MayBeBackSoon(member)) return true;
     return sound(member) && std::none_of(std::as_const(members).data(), &member,
                                          in_domain_of(*roster_.FindIncarnation(member)));
   };

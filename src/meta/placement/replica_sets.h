@@ -5,12 +5,23 @@
 // merely because a replica is missing. A member that lacks its replica has evicted it, and leaves the set, if
 // it is still the same incarnation and reports no failure. Any other stays until a repair takes its place.
 //
-// The holders keep the set, and show it to the next owner in their inventories.
+// The holders keep the set, and show it to the next owner in their inventories. A holder that it does not
+// name has a *surplus* copy, which does not count against a quota. So a member ceases to count before another
+// holder takes its place.
 #pragma once
 
 #include "meta/index/catalog.h"
 
 namespace rangewell::meta {
+
+// A node that is down, or has not yet shown a new owner its inventory, gets this long before its replicas
+// are made again elsewhere. A closed stream looks the same whether the node has died or the network has
+// blinked, and a needless repair takes memory and other objects' spares.
+inline constexpr Duration kGrace = Roster::kReconnectTime;
+
+// When the replicas on `node`, which is down, stop counting. The time that it took to notice its silence is
+// part of the grace, since the node has been noticing the same.
+Time GraceEnds(const NodeInfo& node);
 
 class ReplicaSets {
  public:
@@ -25,7 +36,9 @@ class ReplicaSets {
  private:
   bool HasEvicted(const Entry& entry, Incarnation member) const;
   bool IsSound(const Entry& entry, Incarnation member) const;
+  bool MayBeBackSoon(Incarnation member) const;
   void Admit(Entry& entry, const NodeInfo& holder) const;
+  void TellHolders(Entry& entry, const ReplicaSet& before);
 
   Catalog& catalog_;
   Roster& roster_;

@@ -6,10 +6,6 @@
 namespace rangewell::meta {
 namespace {
 
-// A node that is down, or has not yet shown a new owner its inventory, gets this long before its replicas
-// are made again elsewhere. A closed stream looks the same whether the node has died or the network has
-// blinked, and a needless repair takes memory and other objects' spares.
-constexpr Duration kGrace = Roster::kReconnectTime;
 constexpr Duration kRetryRepairAfter = 500ms;
 constexpr size_t kLostEntriesKept = 4096;  // Or half of all, if that is more.
 constexpr Duration kAwaitInventories = 50ms;
@@ -21,12 +17,6 @@ constexpr Duration kLongestRetryRound = 5s;
 // For this long after a put's commit, its writer may still ask what became of it.
 constexpr Duration kWriterMayAskFor = 1min;
 constexpr size_t kEvictionsRemembered = 256;
-
-// When the replicas on `node`, which is down, stop counting. The time that it took to notice its silence is
-// part of the grace, since the node has been noticing the same.
-Time GraceEnds(const NodeInfo& node) {
-  return std::min(node.down_since, node.heartbeat_at + kHeartbeatInterval) + kGrace;
-}
 
 }  // namespace
 

@@ -56,6 +56,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
         if (link != by_number_.end() && link->second->answered && link->second->channel)
           link->second->channel->Send(report);
       }) {
+  store.SetIncarnation(incarnation_);
   if (store.disk() == nullptr) return;
   const auto labelled = [this](const kept::Control* oldest) {
     if (oldest == nullptr || oldest->allegiance().pool_id() == allegiance_.pool_id())
@@ -354,6 +355,7 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
 
 void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
   if (shards_.size() > 0) traffic_.unattached_shards = shards_.CountUnattached();
+  trimmer_.NoteSync(shards_.OldestSync());
   if (shards.empty()) return;
   // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
   repairer_.Cancel([&](const Repairer::Job& job) { return shards.contains(ShardOfKey(job.key)); });

@@ -60,6 +60,7 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     epoch_ = news.epoch();
     term_ = news.term();
     offered_view_ = held_view_ = 0;
+    synced_at_ = kLongAgo;
     unreported_ = false;
     if (news.reset()) {
       listed_ = false;
@@ -106,6 +107,7 @@ void ShardState::TakeNews(const wire::ShardNews& news) {
 
 void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   Grant(asked);
+  synced_at_ = asked;
   synced_ = last_lease_ = {epoch_, owner_clock_ns};
   from_disk_ = false;
   memory_synced_.reset();

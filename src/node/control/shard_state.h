@@ -23,6 +23,8 @@ class ShardState {
   bool from_disk() const { return from_disk_; }
   bool only_from_disk() const { return from_disk_ && !memory_synced_; }
   Time lease_ends() const;
+  // When it asked for its last lease that followed an inventory of this attachment.
+  Time synced_at() const { return synced_at_; }
   bool LeaseIsOverdue(Time now) const;
 
   // `server` tells the node's streams apart. Gives the report for that server.
@@ -66,6 +68,7 @@ class ShardState {
   Duration outage_limit_{};
   Time granted_ = kLongAgo;  // When it asked for its last lease from an owner.
   Time renewed_until_ = kLongAgo;
+  Time synced_at_ = kLongAgo;
 
   // These last for one attachment, and are indexes in its log.
   uint64_t offered_view_ = 0;

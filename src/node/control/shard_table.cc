@@ -133,6 +133,13 @@ std::vector<Time> ShardTable::LeaseEnds() const {
   return ends;
 }
 
+Time ShardTable::OldestSync() const {
+  Time oldest = shards_.empty() ? kLongAgo : kNever;
+  for (const Shard& shard : shards_)
+    oldest = std::min(oldest, shard.server != 0 ? shard.state.synced_at() : kLongAgo);
+  return oldest;
+}
+
 bool ShardTable::AnyLeaseIsOverdue(Time now) const {
   return std::ranges::any_of(shards_, [&](const Shard& shard) { return shard.state.LeaseIsOverdue(now); });
 }

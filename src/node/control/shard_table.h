@@ -41,6 +41,7 @@ class ShardTable {
   void EndLeases();
   std::vector<Time> LeaseEnds() const;
   bool AnyLeaseIsOverdue(Time now) const;
+  Time OldestSync() const;  // Long ago, if a shard is not attached.
 
  private:
   struct Shard {

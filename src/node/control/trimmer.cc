@@ -40,9 +40,18 @@ void Trimmer::Report(uint64_t mark) {
   if (!timer_->pending()) timer_->Set(loop_.Now(), [this] { Run(); });
 }
 
+// Otherwise it may hold what an owner has removed, or has rebuilt elsewhere, so it says that it holds
+// nothing. A lease would not show that, since it outlasts the wait for a repair.
+bool Trimmer::CaughtUp() const { return loop_.Now() < oldest_sync_ + kSilenceLimit; }
+
+void Trimmer::NoteSync(Time oldest) {
+  oldest_sync_ = oldest;
+  if (const bool caught_up = CaughtUp(); std::exchange(caught_up_, caught_up) == caught_up) return;
+  for (const auto& [mark, watch] : watches_) Report(mark);
+}
+
 void Trimmer::Run() {
-  // Until then it may hold versions that were removed while it was away, so it says that it holds nothing.
-  const bool caught_up = store_.leases().CoverAll(loop_.Now());
+  const bool caught_up = CaughtUp();
   std::map<uint64_t, wire::Message> reports;
   for (int left = kNamespacesPerTurn; left > 0 && !due_.empty(); --left) {
     const auto found = watches_.find(due_.front());

@@ -22,6 +22,7 @@ class Trimmer {
   void TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat);
   void TakeOrder(uint64_t server, const wire::Trim& trim);
   void Report(uint64_t mark);  // Soon.
+  void NoteSync(Time oldest);  // As ShardTable::OldestSync gives it.
 
  private:
   struct Watch {
@@ -31,6 +32,7 @@ class Trimmer {
     bool due = false;
   };
 
+  bool CaughtUp() const;
   void Run();
 
   io::Loop& loop_;
@@ -38,6 +40,8 @@ class Trimmer {
   const Send send_;
   std::map<uint64_t, Watch> watches_;
   std::deque<uint64_t> due_;
+  Time oldest_sync_ = kLongAgo;
+  bool caught_up_ = false;  // When that was noted.
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
 };
 

@@ -78,6 +78,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
                   fmt::format("the pool knows it as {}, and this node as {}", header.advertise(), advertise));
   }
   store.SetShardCount(header.control().shards_size());
+  store.SetIncarnation(header.control().incarnation());
   KeptSlabs slabs = SlabsOf(header, std::span(memory).subspan(1));
 
   std::deque<KeptReplica> replicas;

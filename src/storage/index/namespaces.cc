@@ -1,5 +1,7 @@
 #include "storage/index/namespaces.h"
 
+#include <algorithm>
+
 namespace rangewell::storage {
 
 Namespaces::Entry& Namespaces::FindOrAdd(std::string_view key, uint64_t mark) {
@@ -32,13 +34,29 @@ void Namespaces::SetEvictable(const Replica& replica, bool evictable) {
   by_footprint_.erase({entry.footprint, mark});
   entry.footprint += evictable ? footprint : -footprint;
   by_footprint_.emplace(entry.footprint, mark);
-  const uint64_t bytes = entry.figures.memory_bytes += evictable ? replica.size : -replica.size;
+  if (const auto watch = watches_.find(mark); !evictable && watch != watches_.end())
+    watch->second.gone += replica.size;
+  if (Counts(replica.replica_set))
+    AddCountedBytes(mark, evictable ? replica.size : -replica.size, /*urgent=*/false);
+}
 
+bool Namespaces::Counts(const ReplicaSet& replica_set) const {
+  return replica_set.empty() || std::ranges::count(replica_set, incarnation_) > 0;
+}
+
+// Another node is about to count what has become surplus here.
+void Namespaces::ChangeReplicaSet(const Replica& replica, const ReplicaSet& next) {
+  if (const bool counts = Counts(next); counts != Counts(replica.replica_set))
+    AddCountedBytes(replica.mark(), counts ? replica.size : -replica.size, /*urgent=*/!counts);
+}
+
+void Namespaces::AddCountedBytes(uint64_t mark, uint64_t change, bool urgent) {
+  const uint64_t bytes = At(mark).figures.memory_bytes += change;
   const auto found = watches_.find(mark);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
-  watch.gone += evictable ? 0 : replica.size;
-  if (std::max(bytes, watch.bytes) - std::min(bytes, watch.bytes) < watch.step) return;
+  if (watch.step == UINT64_MAX) return;
+  if (!urgent && std::max(bytes, watch.bytes) - std::min(bytes, watch.bytes) < watch.step) return;
   watch.step = UINT64_MAX;
   on_alarm_(mark);
 }
@@ -49,7 +67,7 @@ void Namespaces::CountHits(std::string_view key, const Version& version, uint32_
     FindOrAdd(key, MarkOf(version)).figures.hits += hits;
 }
 
-uint64_t Namespaces::EvictableBytes(uint64_t mark) const {
+uint64_t Namespaces::CountedBytes(uint64_t mark) const {
   const auto found = entries_.find(mark);
   return found != entries_.end() ? found->second.figures.memory_bytes : 0;
 }

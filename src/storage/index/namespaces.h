@@ -27,24 +27,31 @@ class Namespaces {
   Namespaces(size_t page_size, std::function<void(uint64_t mark)> on_alarm)
       : page_size_(page_size), on_alarm_(std::move(on_alarm)) {}
 
+  // The node's, before it has any replica. One whose replica set does not name it is surplus, and does not
+  // count against a quota.
+  void set_incarnation(Incarnation incarnation) { incarnation_ = incarnation; }
+
   // For every published replica, in whichever tier.
   void Add(const Replica& replica);
   void Remove(const Replica& replica);
   // Whether it is among those that memory's eviction policy has.
   void SetEvictable(const Replica& replica, bool evictable);
+  // Before an evictable replica is given another set.
+  void ChangeReplicaSet(const Replica& replica, const ReplicaSet& next);
   void CountHits(std::string_view key, const Version& version, uint32_t hits);
   void CountEviction(const Replica& replica) { ++At(replica.mark()).figures.evictions; }
 
   Entry& At(uint64_t mark) { return entries_.at(mark); }
-  uint64_t EvictableBytes(uint64_t mark) const;
+  uint64_t CountedBytes(uint64_t mark) const;  // Those that are evictable, and not surplus.
   auto LargestFirst() const { return by_footprint_ | std::views::reverse | std::views::values; }
   std::vector<NamespaceStatus> List() const;
 
   // The bytes that have ceased to be evictable, since this was first asked of the namespace.
   uint64_t BytesGone(uint64_t mark) { return watches_[mark].gone; }
-  // Has `on_alarm` called once, when the namespace's evictable bytes have changed by `step`.
+  // Has `on_alarm` called once, when the namespace's counted bytes have changed by `step`, or some have
+  // become surplus.
   void SetAlarm(uint64_t mark, uint64_t step) {
-    watches_[mark] = {BytesGone(mark), EvictableBytes(mark), step};
+    watches_[mark] = {BytesGone(mark), CountedBytes(mark), step};
   }
 
  private:
@@ -55,9 +62,12 @@ class Namespaces {
   };
 
   Entry& FindOrAdd(std::string_view key, uint64_t mark);
+  bool Counts(const ReplicaSet& replica_set) const;
+  void AddCountedBytes(uint64_t mark, uint64_t change, bool urgent);
 
   const size_t page_size_;
   const std::function<void(uint64_t)> on_alarm_;
+  Incarnation incarnation_ = 0;
   absl::btree_map<uint64_t, Entry> entries_;
   absl::btree_set<std::pair<uint64_t, uint64_t>> by_footprint_;
   absl::btree_map<uint64_t, Watch> watches_;

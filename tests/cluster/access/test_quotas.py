@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import subprocess
+import time
 from typing import Any
 
 import pytest
@@ -227,3 +228,22 @@ def test_the_figures_count_hits_and_evictions_by_namespace_and_tier(start_pool) 
     assert metric(cluster, 'tier_hits_total{tier="disk"}') >= 4
     shown = cluster.run("status", check=True).stdout
     assert b"writes a day" in shown and b"odd " in shown and b"\x1b" not in shown
+
+
+def test_a_node_that_returns_costs_a_namespace_at_its_quota_no_object(start_pool) -> None:
+    cluster = start_pool(metas=1)
+    with cluster.connect("a") as pool:
+        pool.set_quota("a", quota := 10 << 20, timeout=PATIENCE)
+        keys = []
+        for i in range(48):
+            keys += put(pool, f"{i}-", 1, 100_000)
+            time.sleep(0.05)
+        cluster.pause("node:1")
+        away = cluster.processes["node:1"]["listen"]
+        eventually(
+            lambda: all(len(set(info.holders) - {away}) == 2 for info in pool.stat_many(keys, PATIENCE)),
+            despite=TRANSIENT,
+        )
+        cluster.resume("node:1")
+        eventually(lambda: held(cluster, "a") <= quota)
+        assert present(pool, keys) == keys

@@ -21,6 +21,41 @@ Status SetQuota(Simulation& sim, int client, std::optional<uint64_t> bytes, Dura
   return *outcome;
 }
 
+// The namespace's objects take exactly its quota, so one replica that is counted twice costs it another.
+class AtItsQuota : public Story {
+ protected:
+  static constexpr int kObjects = 24;
+  static constexpr uint64_t kQuota = 2 * kSize * kObjects;
+
+  void SetUp() override {
+    Begin({.nodes = 5});
+    ASSERT_TRUE(SetQuota(*sim, 0, kQuota).ok());
+    Fill("");
+    first = Holders("0").at(0), second = Holders("0").at(1);
+  }
+
+  void Fill(const std::string& prefix) {
+    for (int i = 0; i < kObjects; ++i, sim->RunFor(100ms)) EXPECT_CODE(Put(prefix + std::to_string(i)), kOk);
+    sim->RunFor(3s);
+  }
+
+  void PauseFor(Program& node, Duration span) {
+    sim->Pause(node);
+    sim->RunFor(span);
+    sim->Resume(node);
+  }
+
+  void ExpectNothingEvicted() {
+    sim->RunFor(15s);
+    for (const Program& node : sim->nodes()) EXPECT_EQ(node.node->stats().evictions, 0U);
+    for (int i = 0; i < kObjects; ++i) EXPECT_GE(Holders(std::to_string(i)).size(), 2U) << i;
+  }
+
+  Program *first = nullptr, *second = nullptr;  // The holders of the oldest object.
+};
+
+INSTANTIATE_TEST_SUITE_P(, AtItsQuota, testing::Range(1, 9), testing::PrintToStringParamName());
+
 }  // namespace
 
 TEST_P(Story, AQuotaKeepsTheNewestObjectsThroughFaults) {
@@ -75,6 +110,69 @@ TEST_P(Story, ADrainCostsANamespaceAtItsQuotaNothing) {
   Until([&] { return drained; });
   sim->RunFor(3s);
   EXPECT_EQ(BytesHeld(*sim), 20 * kSize);
+}
+
+// On even seeds its leases are still running.
+TEST_P(AtItsQuota, ANodeThatReturnsAfterItsReplicasWereRebuiltCostsNothing) {
+  PauseFor(*first, GetParam() % 2 == 0 ? 8s : 16s);
+  ExpectNothingEvicted();
+  EXPECT_GT(Total(&meta::Stats::repairs), 0U);
+}
+
+TEST_P(AtItsQuota, NorDoesOneThatRestartsLateWithItsMemory) {
+  sim->StopToRestart(*first);
+  sim->RunFor(70s);
+  sim->Resume(*first);
+  ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, NorDoesOneThatOnlyOneServerHasLost) {
+  Cut(*first, sim->metas()[GetParam() % 2]);
+  sim->RunFor(20s);
+  Heal();
+  ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, NorDoesADrainThatIsCancelled) {
+  for (const Program& node : sim->nodes()) {
+    if (&node != first) Cut(*first, node);  // So it cannot ask whether it may drop what has been copied.
+  }
+  sim->Drain(1, *first, 5s, [](const Status&) {});
+  sim->RunFor(3s);
+  EXPECT_GT(BytesHeld(*sim), kQuota);
+  sim->CancelDrain(0, *first, 5s);
+  sim->RunFor(5s);
+  Heal();
+  ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, NorDoesASurplusCopyThatTakesAnothersPlace) {
+  PauseFor(*first, 16s);
+  sim->RunFor(5s);
+  for (Program& meta : sim->metas()) {
+    Cut(*second, meta);
+    sim->RunFor(3500ms);
+    Heal();
+    sim->RunFor(5s);
+    Restart(meta);
+    sim->RunFor(15s);
+  }
+  PauseFor(*second, 16s);
+  sim->RunFor(5s);
+  sim->Drain(1, *first, 10s, [](const Status&) {});
+  ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, SurplusCopiesGoWithTheirObjects) {
+  PauseFor(*first, 16s);
+  sim->RunFor(5s);
+  sim->StopToRestart(*second);
+  sim->RunFor(1s);
+  sim->Resume(*second);
+  sim->RunFor(5s);
+  Fill("new");
+  EXPECT_EQ(BytesHeld(*sim), kQuota);
+  for (int i = 0; i < kObjects; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
 }
 
 }  // namespace rangewell::sim
