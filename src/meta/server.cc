@@ -499,8 +499,9 @@ bool Server::IsListed(const NodeInfo& node) const {
   if (node.up() || loop_.Now() < node.down_since + kListDownNodesFor) return true;
   bool listed = false;
   shards_->ForEach([&](Shard& shard) {
-    listed = listed || (shard.open() && shard.tenure().views().PlaceOf(node.id) != Views::kStranger &&
-                        !shard.tenure().index()->Knows(node.id));
+    listed =
+        listed || (shard.open() && shard.tenure().views().PlaceOf(node.id) != Views::kStranger &&
+                   !shard.tenure().views().IsForgotten(node.id) && !shard.tenure().index()->Knows(node.id));
   });
   return listed;
 }

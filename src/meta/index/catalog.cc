@@ -144,6 +144,7 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;
+  if (tenure_.views().IsForgotten(node.id)) return kLongAgo;
   if (tenure_.views().PlaceOf(node.id) == Views::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
   const Time hearing_since = std::min(roster.connected_since(), services_.loop.Now());

@@ -17,7 +17,9 @@ namespace rangewell::meta {
 
 class Tombstones {
  public:
-  Tombstones(Services& services, ShardLog& log) : services_(services), log_(log) {}
+  // `members_synced` says whether every member has been synced in this epoch.
+  Tombstones(Services& services, ShardLog& log, std::function<bool()> members_synced)
+      : services_(services), log_(log), members_synced_(std::move(members_synced)) {}
 
   // Once the log has begun. `leftovers` says that an earlier log's may be in the ledger.
   void Load(bool leftovers, io::Callback on_loaded);
@@ -60,6 +62,7 @@ class Tombstones {
 
   Services& services_;
   ShardLog& log_;
+  std::function<bool()> members_synced_;
   absl::btree_map<KeyHash, Latest> by_key_;
   // These two save most of the hashing in an inventory.
   Stamp newest_;

@@ -18,8 +18,9 @@ void EraseIf(LogState& log, const std::function<bool(const Absence&)>& chosen) {
 
 void MergeOldest(LogState& log, NodeLists& lists) {
   auto& absences = *log.head.mutable_absences();
-  const auto first = std::ranges::find_if(absences, &Absence::nodes);
-  const auto second = std::ranges::find_if(first + 1, absences.end(), &Absence::nodes);
+  const auto mergeable = [](const Absence& absence) { return absence.nodes() != 0 && !absence.forgotten(); };
+  const auto first = std::ranges::find_if(absences, mergeable);
+  const auto second = std::ranges::find_if(first + 1, absences.end(), mergeable);
   NodeList::Members both = log.Nodes(first->nodes());
   std::ranges::copy(log.Nodes(second->nodes()), std::back_inserter(both));
   second->set_nodes(log.Keep(lists.Make(std::move(both))));
@@ -30,12 +31,13 @@ void MergeOldest(LogState& log, NodeLists& lists) {
 
 }  // namespace
 
-void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left, bool resigned) {
-  if (nodes.empty()) EndUnnamedAbsence(log);
+void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left, Leaving how) {
+  if (nodes.empty()) EraseIf(log, [](const Absence& absence) { return absence.nodes() == 0; });
   Absence& absence = *log.head.add_absences();
   if (!nodes.empty()) absence.set_nodes(log.Keep(lists.Make(nodes)));
   wire::SetStamp(absence.mutable_left(), left);
-  absence.set_resigned(resigned);
+  absence.set_resigned(how == Leaving::kResigned);
+  absence.set_forgotten(how == Leaving::kForgotten);
   if (log.head.absences_size() > kMaxAbsences) MergeOldest(log, lists);
 }
 
@@ -50,8 +52,8 @@ void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeI
   }
 }
 
-void EndUnnamedAbsence(LogState& log) {
-  EraseIf(log, [](const Absence& absence) { return absence.nodes() == 0; });
+void DropForgottenUpToFloor(LogState& log) {
+  EraseIf(log, [&](const Absence& absence) { return absence.forgotten() && LeftAt(absence) <= log.floor(); });
 }
 
 void DropAbsencesUpToBase(LogState& log) {

@@ -8,12 +8,13 @@
 
 namespace rangewell::meta {
 
+enum class Leaving { kSilent, kResigned, kForgotten };
+
 // With no nodes, it is of those that nobody can name.
-void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left,
-                bool resigned = false);
+void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left, Leaving how);
 void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen);
 // Their nodes will drop the shard if they return.
-void EndUnnamedAbsence(LogState& log);
+void DropForgottenUpToFloor(LogState& log);
 void DropAbsencesUpToBase(LogState& log);
 
 size_t CountAbsent(const LogState& log);

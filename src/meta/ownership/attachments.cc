@@ -52,6 +52,7 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     attachment = {.state = Attachment::kAsked,
                   .serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),
+                  .listed = attachment.listed,
                   .granted = attachment.granted,
                   .view_held = attachment.view_held,
                   .broken_off = attachment.broken_off};

@@ -38,6 +38,7 @@ struct Attachment {
 
   uint32_t serial = 0;  // No other attachment at this server has the same.
   Time asked;
+  Time listed = kNever;     // When its last inventory of this epoch ended.
   Time granted = kLongAgo;  // Its latest lease counts from no later than this.
   // These are indexes in the log.
   uint64_t mark_sent = 0;

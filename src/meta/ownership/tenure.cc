@@ -118,6 +118,7 @@ void Tenure::NoteKnown(NodeId node) {
 
 void Tenure::EndInventory(NodeId node) {
   attachments_[node].state = Attachment::kSynced;
+  attachments_[node].listed = services_.loop.Now();
   NoteKnown(node);
   services_.heartbeat_soon(node);
 }

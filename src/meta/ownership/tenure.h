@@ -64,7 +64,7 @@ class Tenure {
   const Time began_ = services_.loop.Now();
   Phase phase_ = Phase::kReading;
   ShardLog log_;
-  Tombstones tombstones_{services_, log_};
+  Tombstones tombstones_{services_, log_, [this] { return views_.MembersWereSynced(); }};
   Attachments attachments_{services_, log_, tombstones_};
   Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
   Checkpoints checkpoints_{services_, log_, attachments_, views_};

@@ -17,7 +17,16 @@ constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
 
 bool HasUnnamed(const wire::LogHead& head) {
   return std::ranges::count(head.views(), 0, &wire::View::members) > 0 ||
-         std::ranges::count(head.absences(), 0, &wire::LogHead::Absence::nodes) > 0;
+         std::ranges::any_of(head.absences(),
+                             [](const auto& each) { return each.nodes() == 0 && !each.forgotten(); });
+}
+
+// False if some cannot be named.
+bool AllMembers(const LogState& log, const std::function<bool(NodeId)>& passes) {
+  return std::ranges::all_of(log.head.views(), [&](const wire::View& view) {
+    return view.members() != 0 &&
+           std::ranges::all_of(log.Nodes(view.members()), passes, &NodeList::Member::node);
+  });
 }
 
 void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
@@ -51,18 +60,21 @@ void Views::Recount() {
   const std::vector<Listed> before =
       std::exchange(places_, std::vector<Listed>(services_.roster.nodes().size()));
   const Place unnamed_before = std::exchange(unnamed_, kStranger);
-  const auto note = [&](const LogState& log, uint64_t list, Place place) {
+  const auto note = [&](const LogState& log, uint64_t list, Place place, bool forgotten = false) {
     if (list == 0) unnamed_ = place;
     for (const NodeList::Member& member : log.Nodes(list))
-      places_[member.node] = {place, member.incarnation, &log == &log_.draft()};
+      places_[member.node] = {place, member.incarnation, &log == &log_.draft(), forgotten};
   };
   for (const LogState* log : {&log_.counted(), &log_.draft()}) {
-    for (const auto& absence : log->head.absences()) note(*log, absence.nodes(), kAbsent);
+    for (const auto& absence : log->head.absences())
+      note(*log, absence.nodes(), kAbsent, absence.forgotten());
     for (const wire::View& view : log->head.views())
       note(*log, view.members(), log == &log_.draft() ? kMember : kAbsent);
   }
-  for (NodeId node = 0; node < places_.size(); ++node)
-    changes_ += places_[node].place != (node < before.size() ? before[node].place : kStranger) ? 1 : 0;
+  for (NodeId node = 0; node < places_.size(); ++node) {
+    const Listed was = node < before.size() ? before[node] : Listed();
+    changes_ += places_[node].place != was.place || places_[node].forgotten != was.forgotten ? 1 : 0;
+  }
   changes_ += unnamed_ != unnamed_before ? 1 : 0;
   retire_at_ = kLongAgo;
   on_change_();
@@ -81,9 +93,9 @@ bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
     return false;
   const wire::LogHead& head = log_.draft().head;
   const auto same_run = [&](const Listed& each) {
-    return each.in_draft && each.incarnation == node.incarnation();
+    return each.welcome() && each.incarnation == node.incarnation();
   };
-  return (node.id < places_.size() && places_[node.id].in_draft) ||
+  return (node.id < places_.size() && places_[node.id].welcome()) ||
          (HasUnnamed(head) && synced >= wire::StampOf(head.unnamed_from())) ||
          std::ranges::any_of(places_, same_run);
 }
@@ -99,6 +111,7 @@ bool Views::Advance() {
     Release(*current);
     Retire(*current);
   }
+  DropForgotten();
   Trim();
   return !settled || log_.draft().head.views_size() > 1;
 }
@@ -280,7 +293,7 @@ void Views::Release(const wire::View& current) {
   RemoveFromViews(log, services_.lists, [&](NodeId node) {
     return std::ranges::binary_search(leaving, node, {}, &NodeList::Member::node);
   });
-  AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), granted + 1ns), /*resigned=*/true);
+  AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), granted + 1ns), Leaving::kResigned);
   Changed();
 }
 
@@ -311,7 +324,8 @@ void Views::Retire(const wire::View& current) {
 
     if (IsBefore(view, current.id().index()) && HasRunOut(i, leaves_any, last_lease)) {
       LogState& log = log_.Amend();
-      if (leaves_any) AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns));
+      if (leaves_any)
+        AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns), Leaving::kSilent);
       closings_.erase(wire::TagOf(view));
       self_named_.erase(wire::TagOf(view));
       log.head.mutable_views()->DeleteSubrange(i, 1);
@@ -336,9 +350,10 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
 }
 
 bool Views::Names(const std::string& address) const {
-  if (address == wire::kAbsentNodes) return !log_.draft().head.absences().empty();
+  if (address == wire::kAbsentNodes)
+    return !std::ranges::all_of(log_.draft().head.absences(), &wire::LogHead::Absence::forgotten);
   const auto node_there = [&](const NodeInfo& node) {
-    return node.address() == address && PlaceOf(node.id) != kStranger;
+    return node.address() == address && PlaceOf(node.id) != kStranger && !IsForgotten(node.id);
   };
   const auto server_there = [&](const wire::View& view) {
     return std::ranges::count(view.servers(), address, &wire::View::Server::address) > 0;
@@ -349,24 +364,9 @@ bool Views::Names(const std::string& address) const {
 
 bool Views::Forget(const std::string& address) {
   const bool absent = address == wire::kAbsentNodes;
-  const auto named = [&](NodeId node) {
+  ForgetNodes([&](NodeId node) {
     return absent ? PlaceOf(node) == kAbsent : services_.roster[node].address() == address;
-  };
-  // Changes leave no tombstones for them from now on. If one returns after all, to a log that has been lost
-  // meanwhile, only the floor in the other nodes' marks shows that it has missed some.
-  Stamp last_sync;
-  for (const auto& absence : log_.draft().head.absences()) {
-    if (absent || std::ranges::any_of(log_.draft().Nodes(absence.nodes()), named, &NodeList::Member::node))
-      last_sync = std::max(last_sync, wire::StampOf(absence.left()));
-  }
-  for (NodeId node = 0; node < places_.size(); ++node) {
-    if (PlaceOf(node) == kMember && named(node))
-      last_sync =
-          std::max(last_sync, StampAt(log_.epoch(), std::max(began_, attachments_[node].granted) + 1ns));
-  }
-  if (last_sync > log_.draft().floor()) log_.Amend().RaiseFloor(last_sync);
-  StrikeOff(named);
-  if (last_sync != Stamp()) ShutOutStrangers();
+  });
   if (absent) return ForgetUnnamed();
   for (int i = 0; i < log_.draft().head.views_size(); ++i) {
     const wire::View& view = log_.draft().head.views(i);
@@ -377,16 +377,83 @@ bool Views::Forget(const std::string& address) {
   return true;
 }
 
+// They share one absence with those that were forgotten before.
+void Views::ForgetNodes(const std::function<bool(NodeId)>& named) {
+  const auto chosen = [&](NodeId node) {
+    return places_[node].in_draft && (IsForgotten(node) || (!services_.roster[node].up() && named(node)));
+  };
+  NodeList::Members nodes;
+  Stamp left;
+  for (NodeId node = 0; node < places_.size(); ++node) {
+    if (!chosen(node)) continue;
+    nodes.push_back({node, places_[node].incarnation});
+    if (PlaceOf(node) == kMember)
+      left = std::max(left, StampAt(log_.epoch(), std::max(began_, attachments_[node].granted) + 1ns));
+  }
+  if (nodes.empty()) return;
+
+  LogState& log = log_.Amend();
+  for (const auto& absence : log.head.absences()) {
+    if (std::ranges::any_of(log.Nodes(absence.nodes()), chosen, &NodeList::Member::node))
+      left = std::max(left, wire::StampOf(absence.left()));
+  }
+  RemoveFromViews(log, services_.lists, chosen);
+  EndAbsences(log, services_.lists, chosen);
+  AddAbsence(log, services_.lists, nodes, left, Leaving::kForgotten);
+  ShutOutStrangers();
+  Changed();
+  DropForgotten();
+}
+
 // A node that has been let in as one of them needs their tombstones until it is in a view.
 bool Views::ForgetUnnamed() {
   if (unnamed_ != kAbsent) return true;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
-    if (attachments_.StateOf(node) >= Attachment::kReported && PlaceOf(node) == kStranger) return false;
+    if (attachments_.StateOf(node) >= Attachment::kReported &&
+        (PlaceOf(node) == kStranger || IsForgotten(node)))
+      return false;
   }
-  EndUnnamedAbsence(log_.Amend());
+  for (auto& absence : *log_.Amend().head.mutable_absences()) {
+    if (absence.nodes() == 0) absence.set_forgotten(true);
+  }
   ShutOutStrangers();
   Changed();
+  DropForgotten();
   return true;
+}
+
+// A node hangs up on a silent owner, so it has all but the last few of the leases that it was sent.
+bool Views::OthersWereSyncedSince(Stamp stamp) const {
+  const LogState& log = log_.draft();
+  const auto synced = [&](NodeId node) {
+    const Attachment& attachment = attachments_[node];
+    if (attachment.state != Attachment::kSynced) return false;
+    const Time received = attachment.granted - kSilenceLimit;
+    return attachment.synced >= stamp ||
+           (received >= attachment.listed && StampAt(log_.epoch(), received) >= stamp);
+  };
+  return std::ranges::all_of(log.head.absences(), &wire::LogHead::Absence::forgotten) &&
+         AllMembers(log, synced);
+}
+
+bool Views::MembersWereSynced() const {
+  return AllMembers(log_.draft(), [&](NodeId node) { return attachments_[node].listed != kNever; });
+}
+
+// Changes leave no tombstones for them from then on. If one returns after all, to a log that has been lost
+// meanwhile, only the floor in the other nodes' marks shows that it has missed some. That floor would also
+// shut out a node that fell asleep before them, so they stay until it is back, or a tombstone has passed them
+// all.
+void Views::DropForgotten() {
+  const LogState& log = log_.draft();
+  std::optional<Stamp> left;
+  for (const auto& absence : log.head.absences()) {
+    if (absence.forgotten()) left = std::max(left.value_or(Stamp()), wire::StampOf(absence.left()));
+  }
+  if (!left || (*left > log.floor() && !tombstones_.full() && !OthersWereSyncedSince(*left))) return;
+  log_.Amend().RaiseFloor(*left);
+  DropForgottenUpToFloor(log_.Amend());
+  Changed();
 }
 
 // From now on changes leave no tombstones for a node that the log does not name.

@@ -33,6 +33,9 @@ class Views {
   Place place_of_unnamed() const { return unnamed_; }
   bool IsOnRoster(const NodeInfo& node, Stamp synced) const;
   bool HasResigned(NodeId node) const;  // It is absent, but may have been silent for less than a lease.
+  // It is absent, but nothing waits for it, and it drops the shard if it returns.
+  bool IsForgotten(NodeId node) const { return node < places_.size() && places_[node].forgotten; }
+  bool MembersWereSynced() const;                // In this epoch.
   uint64_t changes() const { return changes_; }  // Of places.
 
   void NoteMark(NodeId node, const wire::Mark& mark);
@@ -47,6 +50,9 @@ class Views {
     Place place = kStranger;
     Incarnation incarnation = 0;  // The latest.
     bool in_draft = false;
+    bool forgotten = false;
+
+    bool welcome() const { return in_draft && !forgotten; }
   };
   struct Closing {
     Time superseded;
@@ -65,7 +71,10 @@ class Views {
   void Retire(const wire::View& current);
   void Release(const wire::View& current);
   void StrikeOff(const std::function<bool(NodeId)>& gone);
+  void ForgetNodes(const std::function<bool(NodeId)>& named);
   bool ForgetUnnamed();
+  bool OthersWereSyncedSince(Stamp stamp) const;
+  void DropForgotten();
   void ShutOutStrangers();
   void Trim();
 

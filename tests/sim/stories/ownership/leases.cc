@@ -67,6 +67,33 @@ class Leases : public Story {
     return answer.value_or(wire::UNAVAILABLE);
   }
 
+  void RestartMetasOn(
+      const LedgerService::Contents& ledger, const std::function<void()>& meanwhile = [] {}) {
+    for (Program& meta : sim->metas()) {
+      if (meta.running()) sim->Kill(meta);
+    }
+    meanwhile();
+    sim->ReplaceLedger(ledger);
+    RestartMetas();
+    sim->RunFor(30s);
+  }
+
+  // The holder is absent from a log that has been restored from the backup that this gives. Meanwhile a wiped
+  // ledger had it to itself, and synced it.
+  LedgerService::Contents BeginWithAForgottenSync() {
+    BeginWithOneReplica({.dated_epochs = true});
+    const auto change_places = [&] {
+      for (Program& node : sim->nodes()) node.paused() ? sim->Resume(node) : sim->Pause(node);
+    };
+    MakeAbsent(*holder);
+    sim->RunFor(5s);
+    LedgerService::Contents backup = sim->ledger().contents();
+    RestartMetasOn({}, change_places);
+    EXPECT_TRUE(Served());
+    RestartMetasOn(backup, change_places);
+    return backup;
+  }
+
   Program *holder = nullptr, *owner = nullptr, *standby = nullptr;
   Version version;
 };
@@ -342,23 +369,56 @@ TEST_P(Leases, NorDoesItAfterTheLedgerIsWiped) {
   ExpectNeverServed();
 }
 
-// A known issue: only a floor shuts the forgotten node out, and the sleeper is below it too.
-TEST_P(Leases, ButAnEarlierSleeperThenWronglyLosesItsObjects) {
+// The seed's bits choose whether the ledger is wiped or restored, and whether the other node is absent when
+// it is forgotten, or left together with the holder.
+TEST_P(Leases, AnEarlierSleeperKeepsItsObjectsIfTheLedgerLosesAForget) {
+  BeginWithOneReplica({.nodes = 6});
+  const LedgerService::Contents backup = sim->ledger().contents();
+  Program& dead = NodeOtherThan(*holder);
+  (GetParam() & 2) != 0 ? sim->Pause(*holder) : MakeAbsent(*holder);
+  sim->Pause(dead);
+  sim->RunFor(20s);
+  EXPECT_EQ(Forget(dead), wire::OK);
+  sim->RunFor(2s);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger((GetParam() & 1) != 0 ? backup : LedgerService::Contents());
+  RestartMetas();
+  sim->RunFor(20s);
+  sim->Resume(*holder);
+  sim->RunFor(20s);
+  EXPECT_TRUE(Served());
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+// Here the holder is the one that is forgotten. On even seeds the ledger is then wiped.
+TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsOneTombstoneAndBringsNothingBack) {
+  BeginWithOneReplica({.nodes = 6});
+  MakeAbsent(NodeOtherThan(*holder));
+  sim->Pause(*holder);
+  sim->RunFor(20s);
+  EXPECT_EQ(Forget(*holder), wire::OK);
+  if (GetParam() <= 4) RestartMetas(), sim->RunFor(10s);
+  EXPECT_CODE(Remove("k"), kOk);
+  sim->RunFor(2s);
+  EXPECT_EQ(Total(&Stats::tombstones), 1);
+  EXPECT_EQ(Head("k").absences_size(), 1);
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({});
+  sim->Resume(*holder);
+  ExpectNeverServed();
+}
+
+TEST_P(Leases, AForgottenNodeLeavesTheLogWhenTheSleeperIsBack) {
   BeginWithOneReplica({.nodes = 6});
   Program& dead = NodeOtherThan(*holder);
   MakeAbsent(*holder);
   sim->Pause(dead);
   sim->RunFor(20s);
   EXPECT_EQ(Forget(dead), wire::OK);
-  sim->RunFor(2s);
-  for (Program& meta : sim->metas()) sim->Kill(meta);
-  sim->ReplaceLedger({});
-  RestartMetas();
-  sim->RunFor(20s);
+  if (GetParam() % 2 == 0) RestartMetas();
   sim->Resume(*holder);
   sim->RunFor(20s);
-  EXPECT_NE(sim->violations().first().find("dropped the last sound replica of k"), std::string::npos);
-  sim.reset();
+  EXPECT_TRUE(Served());
+  EXPECT_EQ(Head("k").absences_size(), 0);
 }
 
 TEST_P(Leases, ForgettingTheAbsentEndsTheWaitForARestart) {
@@ -373,6 +433,30 @@ TEST_P(Leases, ForgettingTheAbsentEndsTheWaitForARestart) {
   EXPECT_FALSE(repaired());
   EXPECT_EQ(Forget("absent"), wire::OK);
   EXPECT_TRUE(sim->RunUntil(repaired, 10s));
+}
+
+TEST_P(Leases, ASyncThatARestoreForgotUndoesNoLaterRemove) {
+  const LedgerService::Contents backup = BeginWithAForgottenSync();
+  EXPECT_CODE(Remove("k"), kOk);
+  RestartMetasOn(GetParam() % 2 == 0 ? backup : LedgerService::Contents());
+  sim->Resume(*holder);
+  ExpectNeverServed();
+}
+
+// A known issue: the floor stays below a member that the new owner has yet to sync, and so below the holder.
+TEST_P(Leases, ButItWronglyUndoesOneThatComesJustAfterAHandover) {
+  BeginWithAForgottenSync();
+  Program& member = NodeOtherThan(*holder);
+  Program& leaver = Owner("k");
+  sim->network().ResetConnections(member.id(), 100);
+  sim->Pause(member);
+  sim->Leave(leaver);
+  Until([&] { return !leaver.running(); });
+  EXPECT_CODE(Remove("k"), kOk);
+  RestartMetasOn({});
+  sim->Resume(*holder);
+  EXPECT_TRUE(sim->RunUntil([&] { return Served(); }, 20s));
+  sim.reset();
 }
 
 // Its mark is later than the repaired log, and so causes a second repair.
