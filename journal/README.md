@@ -169,6 +169,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
+- [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
@@ -320,6 +321,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
 - [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
+- [surplus-copies-counted.md](bugs/surplus-copies-counted.md): A node that returned cost a namespace near its quota its oldest objects
+- [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit

@@ -22,7 +22,7 @@ All four were also seen by reading the code of the time. None was reproduced on 
 These counts are from the model as it was at each finding, and its seeds have shifted since. The fourth has not recurred in the final model, in 65,000 runs without its fix.
 
 **A wrong first fix for 1** had a repair raise the base to the last `forget`. It emptied sleepers that were on the roster by name, in 11 of 16,000 runs.
-Even with fix 2, a node that fell asleep before the forgotten one died loses its shards to a later wipe, since no floor can tell the two apart.
+Even with fix 2, a node that fell asleep before the forgotten one died lost its shards to a later wipe, since no floor can tell the two apart. So [the floor now waits for it](bugs/forget-emptied-a-sleeper.md).
 
 **For nodes that start from disks,** which the product does not have yet: a forgotten node that is reset and joins again makes its old disk believable again, so a `forget`
 must raise its checkpoint (`ForgetBarsDisk`, seed 10019212). And the model keeps a restarted node's old roster entry when there are disks, where the code's seats replace it.
@@ -45,7 +45,7 @@ Dense faults seldom let five slow steps finish, and the checker stopped looking 
 - A remove holds for every log that descends from the one it was made under, on each node which that log had on its roster, by name or not.
 
 I narrowed the second after it failed in seeds 10036027 and 10046872. There a backup was restored that lacked a node's joining, with nobody in touch who knew of it. That cannot be won.
-The first allows the loss of a node that an operator struck off, of a stranger to the log at that time, and of one that was last synced before them.
+The first allows the loss of a node that an operator struck off, and of a stranger to the log at that time.
 
 ## Can it notice?
 
@@ -64,6 +64,7 @@ The first allows the loss of a node that an operator struck off, of a stranger t
 | | `TakePartIfLeased` | 20000160, but only because the model tells the base at an inventory's end, and the code at its start |
 | `forget` | `ForgetRaisesFloor` | 10000010: two versions meet |
 | | `ForgottenStayOut`, `ForgetToLastSync` | 10002189, 10000531: findings 1 and 2 |
+| | `ForgetAwaitsSleepers`, `ForgetAwaitsMembers` | 10000618, 10001704: [a sleeper loses its objects](bugs/forget-emptied-a-sleeper.md) |
 | | `ForgetSparesAdmitted` | **None** in 6,000 (an earlier version) |
 | Trial inventories | `TrialIgnored`, `StuckGetsTombstones` | 10000116: a false miss. 10000016: two versions meet |
 | | `ExcuseStuck` | 10000312: a miss for a key that a stuck node holds while in touch. That is the change's price, so the checker excuses it |
@@ -96,4 +97,6 @@ Four other failures were mistakes in the model: a reset that looped, a relay's d
 
 Since the rules for disks changed, this seed undoes a remove. No disk takes part. The ledger is wiped, and a node is synced by the repaired log. The ledger is then restored from an older backup while no node is in touch,
 which is the first case that cannot be won. A key is removed, and the restored log then loses its tombstones. The base rises only to that log's floor. By our reading the node is above it, because of the sync that this log never knew of.
-The model demands more here than the README promises: that a remove holds for every log that descends from its own. We have not changed the model or the product.
+The model demands more here than the README promises: that a remove holds for every log that descends from its own.
+No node ever had the mark of that remove, so this seed is the first case that cannot be won. But [the product had a like fault with witnesses](bugs/sync-forgotten-by-a-restore.md), which `FloorToEpoch` mends in most cases.
+The seed still fails, and the checker has not been loosened for it.

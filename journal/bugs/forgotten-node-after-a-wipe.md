@@ -14,13 +14,13 @@
 - A node that reconnected while its `forget` was being logged was let in without dropping its shard.
 - A later repair brought the nameless nodes back, and a forgotten node with them. The head now says from when on they can have been synced (`NorIfItWasForgottenAfterTheWipe`).
 
-**Still open.** A node that fell asleep before the forgotten one left is below the raised floor too, and loses its shards after a wipe. Three cures were weighed, and none is built:
+**An earlier sleeper.** A node that fell asleep before the forgotten one left was below the raised floor too, and lost its shards after a wipe. Three cures were weighed, and [the last is built](forget-emptied-a-sleeper.md):
 
 | Cure | Why not |
 | --- | --- |
 | Raise the floor only at the first change after the `forget` | Any put is such a change, so it would help only an idle pool |
 | Marks name the forgotten nodes, and the floor stays | A list in every mark, which must follow a node across restarts and disks |
-| While an earlier sleeper is away, keep the forgotten node as an absent one | The best of the three. A member must then become absent without its view closing, which the model has to check first |
+| While an earlier sleeper is away, keep the forgotten node as an absent one | The best of the three. A member must then become absent without its view closing, which the model has checked |
 
 **A node that still had its lease.** A tester forgot a node after 4 s of a pause, removed keys, and woke it. It served 34 to 42 of them until its lease ended. The promises assume that a forgotten process is dead,
 but this case is cheap to win: `forget` now waits until the server has not heard the node for a lease. Test: `NorIfItStillHadItsLease`.
