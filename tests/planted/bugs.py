@@ -290,8 +290,8 @@ BUGS = [
     Bug(
         "a needless repair: the other holders are not told of an eviction",
         "src/meta/placement/replica_sets.cc",
-        "false) && members == before) return;",
-        "false) && members == before) return;\nif (members.size() < before.size()) return;",
+        "|| members != before) TellHolders(entry, before);",
+        "|| members != before) if (members.size() >= before.size()) TellHolders(entry, before);",
     ),
     Bug(
         "a repair that evicts any replica in place of a spare",

@@ -47,7 +47,7 @@ void ReplicaSets::TellHolders(Entry& entry, const ReplicaSet& before) {
   for (const Copy& copy : entry.copies) {
     if (still_counts(copy)) {
       catalog_.Order(copy.node, wire::Order::CONFIRM, entry, tell_again);
-    } else if (listens(copy) && !(newcomers_wait && places_gained(copy) > 0)) {
+    } else if (listens(copy) && (!newcomers_wait || places_gained(copy) <= 0)) {
       catalog_.Order(copy.node, wire::Order::CONFIRM, entry, {});
     }
   }
