@@ -3,7 +3,11 @@
 logs=$PWD/build-ci
 rm -rf "$logs"
 mkdir "$logs" || exit
-scratch=$(mktemp -d -t ci.XXXX) || exit
+# A shared disk can hold up a sync for a minute, which stops every test's ledger. So they go in memory, if it has room.
+on_disk=${TMPDIR:-/tmp}
+scratch=/dev/shm
+(($(df --output=avail -m $scratch | tail -n 1) >= 48 * 1024)) || scratch=$on_disk
+scratch=$(mktemp -d -p "$scratch" ci.XXXX) || exit
 chmod 755 "$scratch"
 trap 'rm -rf "$scratch"' EXIT
 
