@@ -145,9 +145,36 @@ But it counts any obstacle, either way. One that only delays, or only lies on th
 
 **Loans.** The simulator no longer has a node with a secret that lends nothing. `test_a_pool_with_a_secret_lends_no_socket_a_page` still demands that of the default.
 
-Three changes to the audit came with its new scenarios. **Nobody else has checked them.**
+Three changes to the audit came with its new scenarios. They were [checked later](#the-audits-own-checks).
 
 - With drives, a restarted node must take back as many replicas in memory and on its drives together as its log lists. One that is in both counts twice, so a small loss could pass this probe, though not `holders_listed` or `kept`.
   Before, the count was exact for memory, and all that was only on a drive was excused.
 - `rollout` took the new `deploy/systemd/disk.conf` for a server's settings, and wanted tokens and TLS in it. It now skips a unit's drop-ins, and judges the same files as before.
 - A node's replica log was read once for each restart with kept memory, so a dropped or shed replica could stand in for itself as a survivor. It is now read once.
+
+## The audit's own checks
+
+These are the changes to `tests/audit` from `e734e1f` to `cf6c2b8`, read by a model that wrote none of them.
+
+| Change | Verdict | Done |
+| --- | --- | --- |
+| A restart with kept memory counts as a silence | Justified: such objects are misses after 10 s. But a node that never became ready lengthened its own excuse by 20 s | It must now answer |
+| Kept replicas are counted in memory and on drives together | **Looser**: one that is in both counts twice. Nor did `holders_listed` make up for that, if the lost replica was repaired onto the same node | A replica that is published on a node whose log still has it is now a violation. The count itself is unchanged |
+| A listed key must have a version that may be there | **Too loose**: one put that had timed out excused its key for ever | That put must be under way, or have been published somewhere |
+| No replica expires early | **Too loose**: one failed put with a short `ttl` excused every version of its key | Only a put that may have made that replica excuses it |
+| Drives must bring back what they had | **Too loose**: it counted the whole pool, so the living nodes' memory hid most of what one node's drives could lose | It counts only the killed nodes' objects |
+| A `ttl` excuses a miss from when its put began | A little wider than the promise, which counts from the commit | `expiry_after_waiting` holds the difference |
+| A failed clear excuses every earlier put, for ever | Justified: `managing.md` says so. A clear of any namespace did too, but there was only one | It must be that object's namespace |
+| A damaged drive excuses its node's replicas, and *corrupt* | Justified, but it covers the node's other drive too, since no log names the drive | Open |
+| A kill excuses a miss only until a disk brings the object back, and that object need not become a miss | The first is stricter, and the second follows from it | |
+| Reads must outlast a short restart; a replica may be taken for damaged only if it was; a log is read once | Stricter | |
+| `rollout` skips a unit's drop-ins | The old form was wrong. The new one would pass with no file left to judge | It demands both servers' settings |
+
+Each tightened rule of the checker has a doctored record in `selftest.py` that it must refuse. All 158 records of [the next run](../tests/audit/results/cf6c2b8.md) were judged both ways, and the old checks had hidden nothing in them.
+
+That model then made two allowances of its own. **Nobody else has checked them.**
+
+- **A put that expired unseen.** A put with a timeout of 5 ms and a `ttl` of 10 ms replaced the object of a holder that had been silent for 12 s. Both its nodes logged it as published, and then as expired.
+  The promises allow that, but the check took a put to have had effect only if some call had seen it. It now also accepts one that made all its replicas, if every one of them lasted until it expired.
+- **A moved drive.** In the new `disks_moved_kept`, a miss is excused while the drives are being moved, and only for an object that another node then finds on one.
+  The scenario now moves the second time between another pair of nodes, so that no drive goes back to a node whose log still lists its replicas.
