@@ -84,8 +84,10 @@ void Drive::Run(uint64_t number) {
     if (direction != Transfer::kWrite) continue;
     if (medium_.one_write_fails_in != 0 && dice_.Below(medium_.one_write_fails_in) == 0) {
       ++medium_.failed_writes;
+      medium_.unwritten_ends.insert(offset + bytes.size());
       return done(EIO);
     }
+    medium_.unwritten_ends.erase(offset + bytes.size());
     medium_.Write(offset, bytes);
   }
   done(0);
