@@ -75,11 +75,11 @@ BUGS = [
         "a relay's residue taken from the bytes that it holds",
         "src/node/relay/partial_copy.cc",
         "return state_ ^ residue_;",
-        """const size_t part = excerpt_.parts().Containing(part_end_ - 1);
-        PartReader all(excerpt_, part);
+        """const size_t part = partial_copy_.parts().Containing(part_end_ - 1);
+        PartReader all(partial_copy_, part);
         all.PassUnsent(part_end_);
-        return state_ ^ all.state_ ^ ~excerpt_.manifest_->checksum(part) ^
-               crc::Skip(crc::kStart, part_end_ - excerpt_.parts().Begin(part));""",
+        return state_ ^ all.state_ ^ ~partial_copy_.manifest_->checksum(part) ^
+               crc::Skip(crc::kStart, part_end_ - partial_copy_.parts().Begin(part));""",
     ),
     Bug(
         "a residue taken from the sent bytes",
@@ -202,7 +202,8 @@ BUGS = [
         "src/node/serve/answer_handler.cc",
         "if (!replica && !on_disk && !relay) return {wire::MISS};",
         """if (!replica && !on_disk && !relay) return {wire::MISS};
-        if (recent_reads.Contains(read.read_id()) && !read.copy() && store.stats().evictions > 0)
+        if (session_.worker().egress().reads().Contains(read.read_id()) && !read.copy() &&
+            store.stats().evictions > 0)
           return {wire::MISS};""",
     ),
     Bug(

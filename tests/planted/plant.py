@@ -2,25 +2,27 @@
 Some are also put to the benchmarks' checker, on a real pool that evicts.
 The simulator's clients are honest about memory, so it also runs the unit tests of what a client can see.
 
-The copy is in build-planted/, so nothing of a planted bug reaches the sources or the programs.
+Each job has its own copy in build-planted/, so nothing of a planted bug reaches the sources or the programs.
 """
 
 import argparse
 import functools
 import json
+import queue
 import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
+from typing import NamedTuple
 
 from bugs import BUGS, FOR_THE_CHECKER, Bug
 
 ROOT = Path(__file__).resolve().parents[2]
-TREE = ROOT / "build-planted" / "tree"
-BUILD = ROOT / "build-planted" / "build"
 TARGETS = ("rangewell-sim", "sim_stories", "unit_tests", "rangewell_program")
 SEEDS = 750  # As many as `make test` runs.
+QUICK_SEEDS = 40
 
 
 def write_if_changed(path: Path, contents: bytes) -> None:
@@ -35,25 +37,26 @@ def sources() -> dict[Path, bytes]:
     folders = [ROOT / name for name in ("cmake", "include", "src", "tests/sim", "tests/unit")]
     paths = [path for folder in folders for path in folder.rglob("*") if path.is_file()]
     paths += [ROOT / "CMakeLists.txt", ROOT / "tests/CMakeLists.txt"]
-    return {TREE / path.relative_to(ROOT): path.read_bytes() for path in paths}
+    return {path.relative_to(ROOT): path.read_bytes() for path in paths}
 
 
-def copy_tree(bug: Bug | None) -> None:
+def copy_tree(tree: Path, bug: Bug | None) -> None:
     """Touches only the files that differ, so that little is compiled again."""
-    files = dict(sources())
+    files = {tree / path: contents for path, contents in sources().items()}
     if bug:
-        files[TREE / bug.file] = planted(bug).encode()
-    for path in list(TREE.rglob("*")):
-        if path.is_file() and path not in files:
+        files[tree / bug.file] = planted(bug).encode()
+    for path in list(tree.rglob("*")):
+        if path.is_file() and path not in files and not path.is_relative_to(tree / "build"):
             path.unlink()
     for path, contents in files.items():
         write_if_changed(path, contents)
+    cmake(tree, "-S", tree, "-B", tree / "build", "-G", "Ninja", "-DRANGEWELL_BENCH=OFF")
 
 
 def planted(bug: Bug) -> str:
     """The bug's file with the bug in it. Layout is ignored, so that clang-format breaks no bug."""
     pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug.right)))
-    text, count = re.subn(pattern, lambda _: bug.wrong, sources()[TREE / bug.file].decode())
+    text, count = re.subn(pattern, lambda _: bug.wrong, sources()[Path(bug.file)].decode())
     if count != 1:
         sys.exit(f"'{bug.name}' fits {bug.file} {count} times instead of once: update it in bugs.py")
     return text
@@ -63,61 +66,92 @@ def run(*command: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([str(word) for word in command], capture_output=True, text=True, errors="replace")
 
 
-def build(bug: Bug | None, jobs: int) -> None:
-    copy_tree(bug)
-    for step in (
-        ("-S", TREE, "-B", BUILD, "-G", "Ninja", "-DRANGEWELL_BENCH=OFF", "-DCMAKE_CXX_FLAGS_RELEASE=-O1"),
-        ("--build", BUILD, "-j", jobs, "--target", *TARGETS),
-    ):
-        result = run("cmake", *step)
-        if result.returncode != 0:
-            sys.exit(result.stdout + result.stderr)
+def cmake(tree: Path, *arguments: object) -> None:
+    """The copies share what the compiler cache has of each other."""
+    result = run("env", f"CCACHE_BASEDIR={tree}", "cmake", *arguments)
+    if result.returncode != 0:
+        raise BuildError(result.stdout + result.stderr)
 
 
-def failures(jobs: int) -> list[str]:
-    """What those tests have to say about the build."""
-    found = []
-    units = run(BUILD / "bin/unit_tests", "--gtest_brief=1", "--gtest_filter=*Slabs.*")
-    if units.returncode != 0:
-        names = sorted(set(re.findall(r"FAILED  \] (\w+\.\w+)", units.stdout)))
-        found.append(f"unit tests: {', '.join(names[:2]) or 'a crash'}")
-    stories = run(BUILD / "bin/sim_stories", "--gtest_brief=1")
-    if stories.returncode != 0:
-        names = sorted(set(re.findall(r"FAILED  \] \w+\.(\w+)", stories.stdout)))
-        more = f" and {len(names) - 2} more" if len(names) > 2 else ""
-        found.append(f"stories: {', '.join(names[:2]) or 'a crash'}{more}")
-    seeds = run(BUILD / "bin/rangewell-sim", "--seeds", SEEDS, "--jobs", jobs, "--max-failures", SEEDS)
-    if seeds.returncode != 0:
-        lines = sorted(re.findall(r"^seed (\d+): (.*)", seeds.stdout, re.MULTILINE), key=lambda m: int(m[0]))
-        found.append(f"{len(lines)} of {SEEDS} seeds, the first {lines[0][0]}: {lines[0][1][:110]}")
-    return found
+class BuildError(Exception):
+    pass
 
 
-def fails_on_real_processes() -> list[str]:
-    """For a bug that only a hand-made sequence of messages shows."""
-    tests = ROOT / "tests/security/test_commits.py"
-    result = run("env", f"RANGEWELL_BUILD={BUILD}", sys.executable, "-m", "pytest", "-q", "-x", tests)
-    return [
-        f"real processes: {name}" for name in re.findall(r"^FAILED \S+::(\w+)", result.stdout, re.MULTILINE)
-    ]
+class Trial(NamedTuple):
+    """Each method says what one kind of test has against the tree, or nothing."""
+
+    tree: Path
+    jobs: int  # For the compiler, since a bug in a header changes many files.
+
+    def program(self, target: str) -> Path:
+        cmake(self.tree, "--build", self.tree / "build", "-j", self.jobs, "--target", target)
+        return self.tree / "build/bin" / target.removesuffix("_program")
+
+    def first_failure(self) -> str:
+        """The cheapest tests go first. A story runs on several seeds, and most bugs show on its first."""
+        return (
+            self.seeds(1, QUICK_SEEDS)
+            or self.gtest("sim_stories", "*/1")
+            or self.seeds(1 + QUICK_SEEDS, SEEDS - QUICK_SEEDS)
+            or self.gtest("unit_tests", "*Slabs.*")
+            or self.gtest("sim_stories", "-*/1")
+            or self.real_processes()
+        )
+
+    def gtest(self, target: str, pattern: str) -> str:
+        result = run(
+            self.program(target), "--gtest_brief=1", "--gtest_fail_fast", f"--gtest_filter={pattern}"
+        )
+        name = re.search(r"FAILED  \] ([\w./]+)", result.stdout)
+        return f"{target}: {name[1] if name else 'a crash'}" if result.returncode != 0 else ""
+
+    def seeds(self, first: int, count: int) -> str:
+        result = run(self.program("rangewell-sim"), "--first", first, "--seeds", count, "--max-failures", 1)
+        line = re.search(r"^seed \d+: .{0,110}", result.stdout, re.MULTILINE)
+        return line[0] if line else ""
+
+    def real_processes(self) -> str:
+        """For a bug that only a hand-made sequence of messages shows."""
+        build = self.program("rangewell_program").parents[1]
+        tests = ROOT / "tests/security/test_commits.py"
+        result = run("env", f"RANGEWELL_BUILD={build}", sys.executable, "-m", "pytest", "-q", "-x", tests)
+        name = re.search(r"^FAILED \S+::(\w+)", result.stdout, re.MULTILINE)
+        return f"real processes: {name[1]}" if name else ""
+
+    def checker(self) -> str:
+        """Overfills a small pool, restarts its meta servers, and reads everything back."""
+        keys = [f"k{i}" for i in range(150)]
+        lines: list[dict[str, object]] = [{"nodes": 3, "node_bytes": 8 << 20, "etcds": 0}]
+        lines += [{"t": i / 100, "op": "put", "key": key, "size": 200_000} for i, key in enumerate(keys)]
+        lines += [{"t": 2, "op": "fault", "action": "restart", "target": f"meta:{i}"} for i in range(2)]
+        lines += [{"t": 10, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
+        build = self.program("rangewell_program").parents[1]
+        workload = build / "overfill.jsonl"
+        workload.write_text("".join(json.dumps(line) + "\n" for line in lines))
+        record = build / "record.jsonl"
+        # It starts the program that lies beside it.
+        bench = shutil.copy(ROOT / "build/bin/rangewell-bench", build / "bin")
+        report = json.loads(
+            run(bench, "run", workload, "--late-ms", 5000, "--record", record, "--json").stdout.splitlines()[
+                -1
+            ]
+        )
+        return "".join(f"checker, {report['broken_promises']}: {text}" for text in report["violations"][:1])
 
 
-def checker_complaints() -> list[str]:
-    """Overfills a small pool, restarts its meta servers, and reads everything back."""
-    keys = [f"k{i}" for i in range(150)]
-    lines: list[dict[str, object]] = [{"nodes": 3, "node_bytes": 8 << 20, "etcds": 0}]
-    lines += [{"t": i / 100, "op": "put", "key": key, "size": 200_000} for i, key in enumerate(keys)]
-    lines += [{"t": 2, "op": "fault", "action": "restart", "target": f"meta:{i}"} for i in range(2)]
-    lines += [{"t": 10, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
-    workload = BUILD / "overfill.jsonl"
-    workload.write_text("".join(json.dumps(line) + "\n" for line in lines))
-    record = BUILD / "record.jsonl"
-    # It starts the program that lies beside it.
-    bench = shutil.copy(ROOT / "build/bin/rangewell-bench", BUILD / "bin")
-    report = json.loads(
-        run(bench, "run", workload, "--late-ms", 5000, "--record", record, "--json").stdout.splitlines()[-1]
-    )
-    return [f"checker, {report['broken_promises']}: {text}" for text in report["violations"][:1]]
+def verdict(trial: Trial, bug: Bug | None) -> tuple[bool, str]:
+    """Whether the tests did their part, and what they said. Without a bug, they must all pass."""
+    name = bug.name if bug else "no bug"
+    try:
+        copy_tree(trial.tree, bug)
+        found = [trial.first_failure()]
+        if bug is None or bug in FOR_THE_CHECKER:
+            found.append(trial.checker())
+    except BuildError as error:
+        return False, f"NOT BUILT: {name}\n{error}"
+    passed = all(found) if bug else not any(found)
+    word = ("MISSED", "caught")[passed] if bug else ("FALSE ALARM", "passed")[passed]
+    return passed, "\n    ".join([f"{word}: {name}", *filter(None, found)])
 
 
 def main() -> int:
@@ -129,20 +163,29 @@ def main() -> int:
     for bug in bugs:
         planted(bug)
 
-    build(None, arguments.jobs)
-    if found := failures(arguments.jobs) + fails_on_real_processes() + checker_complaints():
-        sys.exit(f"the tests fail with no bug planted: {found}")
-    missed = 0
-    for bug in bugs:
-        build(bug, arguments.jobs)
-        found = failures(arguments.jobs) or fails_on_real_processes()
-        if found and bug in FOR_THE_CHECKER:
-            complaints = checker_complaints()
-            found = complaints and found + complaints
-        missed += not found
-        print(f"{'caught' if found else 'MISSED'}: {bug.name}", *found, sep="\n    ", flush=True)
-    print(f"{len(bugs) - missed} passed, {missed} failed")
-    return 1 if missed else 0
+    idle: queue.Queue[Trial] = queue.Queue()
+    trials = [Trial(ROOT / "build-planted" / str(job), arguments.jobs) for job in range(arguments.jobs)]
+    for trial in trials:
+        idle.put(trial)
+    copy_tree(trials[0].tree, None)
+    for target in TARGETS:  # This fills the compiler cache.
+        trials[0].program(target)
+
+    def judge(bug: Bug | None) -> tuple[bool, str]:
+        trial = idle.get()
+        try:
+            return verdict(trial, bug)
+        finally:
+            idle.put(trial)
+
+    failed = 0
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        for done in as_completed(pool.submit(judge, bug) for bug in [None, *bugs]):
+            passed, text = done.result()
+            failed += not passed
+            print(text, flush=True)
+    print(f"{1 + len(bugs) - failed} passed, {failed} failed")
+    return 1 if failed else 0
 
 
 if __name__ == "__main__":
