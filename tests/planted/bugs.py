@@ -21,8 +21,11 @@ LOST_OBJECT = Bug(
     "a lost object: once a spare is shed, the owner has the last copy dropped",
     "src/meta/index/node_reports.cc",
     "copy->failed |= !loss.relay() && !loss.evicted();",
-    "if (loss.evicted() && entry->phase == Entry::kLive) return retirements_.Retire(*entry, entry->key,\n"
-    "catalog_.tenure().NextStamp(), [] {});",
+    """for (const Copy& other : entry->copies) {
+      if (loss.evicted() && other.state == Copy::kHeld && catalog_.services().roster[other.node].up())
+        catalog_.Order(other.node, wire::Order::DROP, *entry, {});
+    }
+    copy->failed |= !loss.relay() && !loss.evicted();""",
 )
 NEEDLESS_REPAIR = Bug(
     "a needless repair: a new owner takes every missing replica for a failure",
