@@ -9,3 +9,5 @@ add_custom_command(
 rangewell_library(wire rangewell_access protobuf::libprotobuf-lite)
 target_sources(rangewell_wire PRIVATE ${generated}/wire/messages.pb.cc)
 target_include_directories(rangewell_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated}>)
+target_include_directories(rangewell_wire SYSTEM PRIVATE ${Boost_INCLUDE_DIRS})
+target_link_libraries(rangewell_wire PRIVATE absl::strings)

@@ -1,6 +1,9 @@
 #include "wire/figures.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
+
+#include <boost/locale/utf.hpp>
 
 namespace rangewell::wire {
 namespace {
@@ -73,6 +76,12 @@ std::string FormatSeconds(double seconds) {
 }
 
 std::string PrintableName(std::string_view name_space) {
+  // The copy of fmt in Debian 12's spdlog aborts on text that ends in the middle of a character.
+  namespace utf = boost::locale::utf;
+  for (auto next = name_space.begin(); next != name_space.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, name_space.end())))
+      return absl::CHexEscape(std::string(name_space));
+  }
   const std::string quoted = fmt::format("{:?}", name_space);
   return quoted.substr(1, quoted.size() - 2);
 }
