@@ -27,7 +27,9 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   std::lock_guard making_room(room_mutex_);
   awaited.keepers = false;
   if (!CouldFit(page_count)) return false;
-  if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
+  // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
+  // reserve.
+  if (arrival.cause == Arrival::kRepair && arena_->PagesFor(room().free) < page_count) return false;
   if (!MakeAllowance(arrival, awaited)) return false;
   if (disk_) disk_->SaveAhead(arrival, page_count);
   // The reserve is kept if it can be, but is no reason to refuse an object.

@@ -64,6 +64,18 @@ TEST_F(StoreTest, AnObjectIsTheSameEachTimeItIsOpened) {
   EXPECT_EQ(arena_->free_pages(), arena_->page_count());
 }
 
+TEST_F(StoreTest, ARepairFitsInTheRoomThatWasReported) {
+  Start(kMiB);
+  for (uint64_t number = 1; number < 40; ++number) {
+    ASSERT_TRUE(Put(number, 100));
+    const uint64_t room = store_->room().free;
+    const Pin object = store_->Begin(KeyFor(0), VersionFor(0), room, Arrival::kRepair);
+    ASSERT_TRUE(object && store_->Grow(VersionFor(0), *object, room, Arrival::kRepair)) << room;
+    store_->Drop(KeyFor(0), VersionFor(0));
+  }
+  EXPECT_EQ(store_->stats().evictions, 0U);
+}
+
 TEST_F(StoreTest, DamageStillShowsAfterAnObjectHasBeenPacked) {
   Start(16 * kMiB);
   ASSERT_TRUE(Put(0, 1000, "attributes"));
