@@ -24,7 +24,7 @@ Status FoundPool(const InitOptions& options, const std::function<Status()>& keep
   const meta::Ground ground = options.replace ? kReplace : options.just_created ? kJustCreated : kEmpty;
   const Time deadline = loop.Now() + FromSeconds(options.timeout);
   Status status;
-  for (bool first = true;; first = false) {
+  for (bool in_doubt = false;; in_doubt |= status.code() == Code::kTimeout) {
     auto done = std::make_shared<std::promise<Status>>();
     loop.Post([&, done] {
       meta::FoundPool(loop, **ledger, options.shards,
@@ -32,8 +32,8 @@ Status FoundPool(const InitOptions& options, const std::function<Status()>& keep
                       [done](Status outcome) { done->set_value(std::move(outcome)); });
     });
     status = done->get_future().get();
-    // An attempt that got no answer may have landed, and then the next one finds a pool.
-    if (status.code() == Code::kInvalid && !first) status = {};
+    // A write that got no answer may have landed, and then the next attempt finds a pool.
+    if (status.code() == Code::kInvalid && in_doubt) status = {};
     if (status.ok() || status.code() == Code::kInvalid || loop.Now() >= deadline) break;
     if (status = keep_trying(); !status.ok()) break;
     std::this_thread::sleep_for(20ms);

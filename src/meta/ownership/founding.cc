@@ -50,7 +50,8 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t
     const Identity pool{loop.Random() | 1, std::max(generation, old.map ? old.map->generation() + 1 : 1),
                         shards};
     ledger.Apply(Founding(old, pool, ground), kTimeout, [=](ledger::Commit commit) {
-      done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
+      done(commit.outcome == ledger::Outcome::kCommitted ? Status()
+                                                         : Status(Code::kTimeout, no_answer.message()));
     });
   });
 }

@@ -25,7 +25,8 @@ struct Identity {
 enum class Ground { kJustCreated, kEmpty, kReplace, kWiped };
 
 // For an operator. `generation` is the time of day, which orders pools across a wipe.
-// Gives kInvalid if there is a pool that is not to be replaced, and kUnavailable if it is worth trying again.
+// Gives kInvalid if there is a pool that is not to be replaced. It is worth trying again after kUnavailable,
+// when nothing was written, and after kTimeout, when the write may have landed.
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t generation, Ground ground,
                const std::function<void(Status)>& done);
 

@@ -1,5 +1,6 @@
 """A pool whose every connection is encrypted."""
 
+import functools
 import os
 import re
 import select
@@ -148,6 +149,21 @@ def test_etcds_first_answer_may_come_together_with_its_session_ticket(cluster):
     with Gathering(cluster.processes["etcd:0"]["listen"]) as proxy:
         tls = [f"--tls-{name}={cluster.directory}/{name}.pem" for name in ("ca", "cert", "key")]
         refusal = run_program("init", f"--ledger=etcd:{proxy.address}", f"--timeout={PATIENCE / 2}", *tls)
+    assert b"already holds a pool" in refusal.stderr
+
+
+def test_init_refuses_a_ledger_with_a_pool_though_its_first_read_fails(cluster: LocalPool) -> None:
+    began = functools.cache(time.monotonic)
+
+    def reset_at_first(data: bytes) -> bytes:
+        if time.monotonic() < began() + 3:  # Longer than one read may take.
+            raise OSError
+        return data
+
+    with Proxy(cluster.processes["etcd:0"]["listen"]) as proxy:
+        proxy.up = reset_at_first
+        tls = [f"--tls-{name}={cluster.directory}/{name}.pem" for name in ("ca", "cert", "key")]
+        refusal = run_program("init", f"--ledger=etcd:{proxy.address}", *tls)
     assert b"already holds a pool" in refusal.stderr
 
 
