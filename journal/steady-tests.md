@@ -39,3 +39,34 @@ Those that do not already wait for a pool to come back now give it `PATIENCE`. N
 
 In the one failure each of `test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger[sqlite]` and `test_a_rolling_restart_of_a_full_pool_loses_nothing`, both under TSan, the meta servers logged
 "database is locked" for 46 and 12 s, and one was then given no shards. Without a confirmed owner, a put times out and a lease runs out, as documented. The tests are right, and their workloads and limits are unchanged.
+
+## Looking for the next ones
+
+The release build's Python tests ran on three cores of a busy machine. No sanitizer's build was run.
+
+| Starvation | Result |
+| --- | --- |
+| 6 workers | 888 passed. 22 failed only because we relinked the program under them |
+| 6 workers, and bursts of up to 1 s that took about a third of each core | All 909 passed |
+| The same with 14 workers | About 860 passed, and one failed, before the next run began beside it |
+| 16 more workers, with servers and workers stopped at random for up to 0.7 s | The load rose to 300, and we ended both runs. Of some 17 failures, two led to the next two sections. The others were mostly servers that did not answer in 60 s, and were not looked into |
+| 7 workers with those stops, beside the simulator, after the two changes below | All 665 passed. `tests/bench` and `tests/cluster/api` were left out |
+
+In the third run's failure, a paused node woke and vanished in the second in which the shell that had started the run ended. We take that for the SIGHUP and SIGCONT of an orphaned process group.
+
+### `init` succeeded on a ledger that held a pool
+
+`test_etcds_first_answer_may_come_together_with_its_session_ticket` expects `rangewell init` to refuse. After any failed attempt, `init` took a pool that it found for its own work, even if that attempt had only read.
+**The product was wrong.** It now does so only after a write that got no answer. `test_init_refuses_a_ledger_with_a_pool_though_its_first_read_fails` failed before the fix.
+
+### Restarted servers got less of the processors
+
+Two tests of disks lost their only node to silence, while the meta servers ran on. This kernel shares processors out by session. `up` gives each server its own, but a server that a test restarted shared one
+with every worker of pytest. `LocalPool.restart` now starts a session too. What that gains by itself was not measured.
+
+## Left as they are
+
+- **The strict expected failures.** By their code, none can pass by luck. Two hold a copy for 3 s, and go on only once it has begun within a 2 s deadline. One waits for a miss that never comes.
+  Two depend on what a node holds, and not on when. None passed in the runs above.
+- **`test_chaos_keeps_every_promise`** passed in the first three runs. It can still fail when a quarter of a client's reads are refused for lack of processors, since puts then [give way](reads-first.md). That is a known issue.
+  Excusing those puts would widen the checker's allowance. Longer deadlines for the reads would have hidden the real bug that this test once found there.

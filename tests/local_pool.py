@@ -240,11 +240,18 @@ class LocalPool:
         self.restart(name)
 
     def restart(self, *names: str) -> None:
-        """Runs the `argv` of processes that have ended."""
+        """Runs the `argv` of processes that have ended.
+
+        Each gets a session of its own, as from `up`, since the kernel may share processors out by session.
+        """
         for name in names:
             with (self.directory / f"{name.replace(':', '-')}.log").open("ab") as log:
                 process = subprocess.Popen(
-                    self.processes[name]["argv"], stdout=log, stderr=log, env=NATIVE_ENVIRONMENT
+                    self.processes[name]["argv"],
+                    stdout=log,
+                    stderr=log,
+                    env=NATIVE_ENVIRONMENT,
+                    start_new_session=True,
                 )
             self._restarted.append(process)
             self.processes[name]["pid"] = process.pid
