@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # start.sh etcd|meta|node ADDRESS SERVERS [FLAG...]: runs one process of a pool, in the foreground.
-# ADDRESS is this machine's. SERVERS lists those that have a meta server and an etcd member, with commas.
+# ADDRESS is this machine's. SERVERS lists, with commas, the meta servers for a node, and otherwise etcd's members.
 set -euo pipefail
 usage="usage: start.sh etcd|meta|node ADDRESS SERVER,SERVER,... [FLAG...]"
 role=${1:?$usage} address=${2:?$usage} servers=${3:?$usage}
@@ -17,9 +17,7 @@ etcd)
     --heartbeat-interval 50 --election-timeout 500 --pre-vote --logger zap "$@"
   ;;
 meta)
-  ledger=etcd:$(each '&:2379')
-  [ "$address" != "${servers%%,*}" ] || rangewell init --ledger "$ledger"
-  exec rangewell meta --listen "$address:7400" --http "$address:7401" --ledger "$ledger" "$@"
+  exec rangewell meta --listen "$address:7400" --http "$address:7401" --ledger "etcd:$(each '&:2379')" "$@"
   ;;
 node)
   exec rangewell node --listen "$address:7410" --http "$address:7411" --pool "$(each '&:7400')" "$@"
