@@ -1,5 +1,6 @@
 #include "meta/log/ledger_scan.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace rangewell::meta {
@@ -7,6 +8,10 @@ namespace {
 
 constexpr Duration kPageTimeout = 1500ms;
 constexpr Duration kRetryAfter = 50ms;
+// A page that is too large to arrive in time would be asked for again for ever, and load the ledger each
+// time. So pages shrink while they fail, and grow again while they arrive.
+constexpr uint32_t kMinPageCells = 16;
+constexpr uint32_t kMaxPageCells = 1000;
 constexpr size_t kMaxRunning = 4;
 
 }  // namespace
@@ -24,6 +29,7 @@ LedgerScan::LedgerScan(io::Loop& loop, ledger::Ledger& ledger, ledger::Scan rang
 
 void LedgerScan::ReadPage() {
   ledger_.Read(rest_, kPageTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
+    rest_.limit = std::clamp(page ? rest_.limit * 2 : rest_.limit / 8, kMinPageCells, kMaxPageCells);
     if (!page) return retry_timer_->Set(loop_.Now() + kRetryAfter, [this] { ReadPage(); });
     for (const ledger::Cell& cell : page->cells) on_cell_(cell);
     if (!page->more || page->cells.empty()) return std::exchange(done_, nullptr)();

@@ -44,6 +44,17 @@ TEST_P(Story, ALeaseFromAnOwnerThatIsStillLoadingHoldsBackARemove) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
+TEST_P(Story, ATakeoverEndsThoughLargePagesNeverArriveInTime) {
+  Begin();
+  Put("k");
+  sim->ledger().ignores = [](const ledger::Scan& scan) {
+    return scan.begin.starts_with(meta::keys::kLogs) && scan.limit > 100;
+  };
+  sim->Kill(Owner("k"));
+  EXPECT_TRUE(Remove("k").yes);
+  sim->ledger().ignores = nullptr;
+}
+
 // Only a node that has missed a change has to wait for them.
 TEST_P(Story, AShardOpensBeforeItsTombstonesAreLoaded) {
   Begin({.shards = 1});
