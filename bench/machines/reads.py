@@ -10,7 +10,7 @@ import json
 import math
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 
 class Read(NamedTuple):
@@ -20,7 +20,7 @@ class Read(NamedTuple):
     outcome: str
 
 
-def read_of(call: dict) -> Read:
+def read_of(call: dict[str, Any]) -> Read:
     wait_ms = 1000 * (call.get("end", call["t"]) - call["t"])
     if call.get("code") in ("ok", "miss") and wait_ms <= call["deadline_ms"]:
         return Read(call["t"], call["key"], wait_ms, call["code"])
