@@ -125,6 +125,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [documents.md](documents.md) | Turning the documents into a manual, and what a test can check in them |
 | [a-stranger-reads.md](a-stranger-reads.md) | What a model that was new to the project misread, and the pages that had missed disks and quotas |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |
+| [bare-debian.md](bare-debian.md) | The wheel with only Python, and trying to break the fixes to disks, quotas and `forget` |
 
 ## Bugs
 
