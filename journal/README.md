@@ -100,6 +100,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [chains-and-fresh-objects.md](chains-and-fresh-objects.md) | Lookups ahead of a chain, and a read that waits for a put |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
 | [separate-machines.md](separate-machines.md) | Three attempts, on 12 to 192 machines |
+| [a-dozen-machines.md](a-dozen-machines.md), [six-hundred-machines.md](six-hundred-machines.md) | A rehearsal, and 487 hosts on which the p99 did not hold |
 
 | Using and running it | |
 | --- | --- |
@@ -369,3 +370,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [acknowledgement-skipped.md](bugs/acknowledgement-skipped.md): A node that waited for room left bytes unacknowledged
 - [memory-for-disks.md](bugs/memory-for-disks.md): The check of `--memory` ignored what disks need
 - [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind
+- [takeover-read-all-logs.md](bugs/takeover-read-all-logs.md): A takeover in a large pool stalled on one page of the ledger

@@ -12,3 +12,213 @@ These rules for the list of faults were also fixed beforehand:
 
 - A host is cut off from the first echo of the long series that a server did not answer. It is healed when the last of its links to the servers answers again.
 - A machine that loses power is killed at the last line that it logged.
+
+## The answer
+
+**We could have 487 hosts, not 600, and on them the p99 did not hold.**
+
+| Target | Measured | |
+| --- | --- | --- |
+| 600 hosts | No cluster of over 500 machines was offered | **not shown** |
+| At 83 reads/s a host, a p99 of at most 50 ms and under 0.1% failures | 61 ms and 0.26%. With all nodes started in one instant, 96 ms and 0.11% | **missed** |
+| 50 ms at 1.5 times that rate | At about 0.85 times: 70 reads/s gave 48 ms | **missed** |
+| The checker passes the fault test | It failed twice, on 1 and 3 late reads in 4 million calls | **missed** |
+| No wrong byte, and no miss that the guarantees forbid | None, in 27 million calls | met |
+
+The fault test also found [a stalled takeover](bugs/takeover-read-all-logs.md).
+
+## Conditions
+
+- The build was `cf6c2b8b`. The machines were virtual, with AMD EPYC processors, and were held for 33 minutes, of which 6 were their start.
+- Each host had one core, a link capped at 100 Mbit/s, a node (`--memory 100000000 --threads 1 --replica-log`) and a share of the load. The MTU was 9,000, and an idle round trip about 2 ms.
+- There were 13 meta servers, which is the [sizing](../docs/scaling.md) of 16 for 600. Ten had two cores, and three had four and an etcd member.
+- Traffic went through tunnels that use the same cores. Speeds vary between runs, and processors by up to twice between machines.
+- Each host sent 15 UDP echoes a second with `watch.py`, where earlier attempts sent ten. That also kept its tunnels from going idle.
+- Each run had a new pool, filled over 20 s, seed 1 and 10 s of warm-up. Records were merged with `--skew-ms 50` and all 487 replica logs.
+
+The reports are `bench/results/487-hosts-NAME-cf6c2b8b.json`, with the addresses changed. Their `machines` field has each host's steal. Their seconds count from the end of the warm-up, and those on this page from its start.
+
+On loopback beforehand, a merge of 5 million calls took 54 s. That trial also showed that `start.sh` could lose its first meta server, whose `init` raced with the others.
+
+## Every run, in order
+
+| Run | `NAME` | Reads/s a host | Seconds | p50, p99 (ms) | Failed reads | Steal: median, most | The checker |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `together` | 83 | 60 | 14, 96 | 0.11% | 2%, 44% | **Failed:** 18 `replicated` |
+| 2 | `rate-103` | 103, or 50,000 in all | 60 | 23, 250 | 1.4% | 4%, 49% | **Failed:** 81 `replicated`, 1 late |
+| 3 | `plain` | 83 | 60 | 14, 61 | 0.26% | 2%, 59% | **Failed:** 6 late |
+| 4 | `faults` | 83 | 80 | 16, 250 | 4.6% | 2%, 55% | **Failed:** 1 late |
+| 5 | `outage` | 83 | 145 | 21, 250 | 28% | 2%, 46% | **Failed:** 2 late |
+| 6 | `rate-70` | 70 | 60 | 12, 48 | 0.06% | 2%, 54% | Passed |
+| 7 | `faults-fixed` | 83 | 80 | 18, 250 | 5.4% | 2%, 45% | **Failed:** 3 late |
+
+A read's deadline is 250 ms. Puts were a twentieth of the reads. We changed two things after run 2, and did not repeat its rate.
+
+**We set the clocks.** They were up to 110 ms apart, where the checker allows 50. We traced three of the breaches of `replicated`, and in each the second holder's clock was 62 to 70 ms ahead of the writer's.
+Once set, the clocks were within 9 ms of one server's, and that promise held in every run.
+
+**We started the nodes over 10 s,** and not in one instant. Nodes that start together go on sending their heartbeats together. In run 1 the p99 rose from about 50 to 70 ms at the same tenth of each second.
+It also rose to about 170 ms once in every 10 s, and we did not find what has that period. Both patterns were gone in run 3. A random phase for each node's heartbeat should do the same for a real pool, but was not tried.
+
+The p99 of each second, in ms:
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+run 1          59  57  56  69 188 106  79  60  62  66  62  57  55  72 157  73  63  52  50  56
+run 3          64  67  63  66  61  61  61  56  59  60  62  59  53  54  56  49  52  60  51  51
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+run 1          63  55  52  62 159  84  78  53  67  58  57  53  60  65 145  61  61  52  53  56
+run 3          54  56  58  66  62  55  55  58 115  63  66  71  58  58  59  72  58  63  62  64
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+run 1          56  53  56  62 158  80  77  56  54  53  52  51  54  59 142  55  50  50  55  53
+run 3          67  64  62  61  65  62  71  56  55  66  70  62  54  66  57  63  60  63  63  58
+```
+
+## What limits the p99
+
+The machines were short of processor time, and most of it was not spent in Rangewell's processes. This is run 3, as each machine counted it, with the median of each role:
+
+| | Cores | Busy | Steal | Rangewell's share of one core | Resident memory |
+| --- | --- | --- | --- | --- | --- |
+| A host | 1 | 43% | 2% | Node 3%, client 4% | Node 125 MB |
+| A meta server's machine | 2 | 61% | 8% | 29% | 51 MB |
+| One that also has etcd | 4 | 42% | 8% | Meta server 32%, etcd 26% | 51 and 77 MB |
+
+Measured from outside, with the hypervisor's work, the median machine used 72% of its processor and 31% of its memory. That is a host, whose 4 GiB also hold the generator.
+**The five busiest were all two-core meta servers' machines, at 99 to 100%.** The outside figures name only the median and the five busiest, so we have none for etcd's machines, nor for the servers' memory. Runs 1 and 7 looked the same.
+
+Failures came from the few hosts that other tenants starved, and nearly all were refusals as *busy*:
+
+| A host's steal in run 3 | Hosts | p99 (ms) | Failed reads |
+| --- | --- | --- | --- |
+| Under 2% | 179 | 47 | 20 |
+| 2 to 4% | 175 | 51 | 154 |
+| 5 to 9% | 76 | 54 | 326 |
+| 10 to 19% | 33 | 66 | 449 |
+| 20% or more | 24 | 250 | 5,262 |
+
+A bare echo between hosts had a p99 of 26 ms. So the limit for 50 ms, which was 105 reads/s on 192 hosts, is here between 70 and 83, and **we cannot say how much of that fall is the pool's size.**
+The build, the servers' machines and the neighbours all differ. Two cores were too few for a meta server behind these tunnels, and the next attempt should give it four.
+
+## The fault test
+
+It differed from [the test on 192](separate-machines.md#faults-the-checker-failed-on-one-late-put) in three ways. Its limits, seed and load for each host were the same.
+
+- **No machine was destroyed.** The doomed host had all its packets dropped, and then lost power. We fetched its replica log after the run, since the checker needs it. Its share of the record was lost, as before.
+- The server that lost power had a thirteenth of the shards, and not a third.
+- A fault took up to 9 s to carry out, so **we missed the planned times:**
+
+| | Planned | Run 4 | Run 7 |
+| --- | --- | --- | --- |
+| A host falls silent, and loses power | 20 s | After 19.6, and 24.1 | 17.7, and 22.9 |
+| 49 hosts are cut off | 30 to 50 s | 38.8 to 58.4 | 27.3 to 51.0 |
+| A meta server and etcd's leader lose power | 70 s | 74.5 | 70.1 |
+
+In run 4 the takeover stalled, and 2,325 puts timed out after the power loss.
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+all hosts      57  64  57  66  63  53  53  54  53  57  57  78  92  55  52  52 107 102  56  52
+never cut      58  67  58  64  64  54  53  54  54  57  58  80  97  55  52  53 107 103  57  53
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+all hosts      52  48  53  57  54  58  74 250 250 250 250 250 250 250 250 250 250 250 250 250
+never cut      52  49  53  56  54  58  66 104 129 250 250 250 250 250 250 142 141 131 105 161
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+all hosts     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 191
+never cut     250 154 127  92  67  58  58  58 209 250 250 250 250 250 250 250 250 250 250 219
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+all hosts     119 105 105  92 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+never cut     133 118 112 101 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+```
+
+Run 7's meta servers had both parts of [the fix](bugs/takeover-read-all-logs.md). About ten puts then timed out after the power loss. **Reads gained nothing.**
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+all hosts      85  64  65  60  73  80  67  55  58  70 134 109 250 250 250 250 104 250 250 250
+never cut      85  62  64  59  72  79  66  55  56  69 133 106 250 250 250 250  99 114 128 183
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+all hosts     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+never cut     250 250 174 250 129 114 147 123 175 141 152 121 108 109 127 107 102 107 105  88
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+all hosts     250 250 250 250 250 250 250 250 250 250 250 234 173 138 123 168 165 139 119 250
+never cut     140 250 250 250 250 250 250 250 250 250 250 218 172 144 141 176 174 151 126 250
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+all hosts     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+never cut     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+```
+
+These are the failures among reads of acknowledged objects, on hosts that were never cut off:
+
+| | Before the cut | During it | The 5 s after the heal | From the power loss to the end |
+| --- | --- | --- | --- | --- |
+| Run 4 | 0.23% | 0.9% | 10% | 1.5% |
+| Run 7 | 0.25% | 0.5% | 12% | 2.1% |
+
+Two things here are worse than on 192 hosts, and are still open. We take the saturated meta servers for the cause of both, but did not show it.
+
+- **The heal costs more than the cut.** Up to 21% of a second's reads failed when the 49 nodes returned.
+- **The p99 had not recovered 20 s after the power loss.** In run 7 a second server's renewals came late, so it handed its shards over at 78 s, and took them back at 81 s.
+
+### The late reads
+
+All 13 late calls of the seven runs were reads, and ended 52 to 105 ms past their deadlines. On each of their hosts, a thread that only sleeps was at some time later than that.
+Nine were on hosts with 25 to 59% steal. For the other four, which include all three of run 7, the benchmark's watcher saw the whole machine stall at that very moment, for 60 to 120 ms.
+
+So they fit the [known issue](../docs/known-issues.md#calls-that-end-more-than-50-ms-late) of a process that gets no processor, and one run without faults had six. That is an explanation, and the runs remain failures. We had no fix for it, so we made no third fault run.
+
+## A minute without etcd, and then a rack
+
+This was the `outage` workload, with a `--domain` for every 40 hosts. All of etcd was killed from 20 to 80 s. At 122 s, a rack of 40 hosts fell silent and lost power for good. Its generators went with it, so the figures are those of the other 447 hosts.
+
+| Fault | Reads of acknowledged objects | Missed | Failed |
+| --- | --- | --- | --- |
+| No etcd | 745,836 | 0 | 0.46% |
+| No rack | 1,130,882 | 0 | 0.43% |
+
+Puts were refused without etcd, and the workload soon asks for their keys, of which nobody may then say *miss*. Those reads are nearly all of the 1.5 million failures. From 61 s the workload asked for no acknowledged object,
+so **this run shows such reads for only the outage's first 40 s.** Their p99 reached the deadline from 50 s on, probably behind the lookups of all the others.
+
+Puts began to succeed within a second of etcd's start, and the p99 was back after 14 s. After the rack's loss, eight seconds had a p99 of over 100 ms.
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+all reads      61  57  56  77  71  56  55  49  53  57  53  51  57 250 250 250 250 250 250 250
+acknowledged   60  57  56  77  71  55  55  49  53  57  52  51  52  81  71  74  82  76  72  90
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+all reads     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+acknowledged   84 101 125 110  95  88  98 111 109  92  81  98 105  98 103  99 142 114 109 168
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+all reads     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+acknowledged  250 250 250 250 250 250 250 250 250 250 250   -   -   -   -   -   -   -   -   -
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+all reads     250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+acknowledged    -   -   -   -   -   -   -   -   -   -   - 250 250 250 250 213 250 226 250 132
+
+second         90  91  92  93  94  95  96  97  98  99 100 101 102 103 104 105 106 107 108 109
+all reads     101 114 250  91  46  48  51  43  56  45  43  49  51  45  45  60  53  47  51  84
+acknowledged   98  92 250  90  44  47  51  43  54  44  42  49  50  44  44  60  52  47  51  83
+
+second        110 111 112 113 114 115 116 117 118 119 120 121 122 123 124 125 126 127 128 129
+all reads      54  56  60  49  52  47  55  53  55  52  58  64  79  87 119 250 250 192 137  93
+acknowledged   52  55  59  48  52  47  54  53  55  52  57  63  73  81 114 250 250 189 132  89
+
+second        130 131 132 133 134 135 136 137 138 139 140 141 142 143 144 145 146 147 148 149
+all reads      82  76  74 116 123 110  71  64  62  65  70  60  59  71  68  63  63  62  62  59
+acknowledged   80  74  71 113 121 109  71  62  61  64  68  59  58  69  66  62  61  61  62  59
+
+second        150 151 152 153 154
+all reads      57  50  57  56  49
+acknowledged   56  49  56  56  49
+```
