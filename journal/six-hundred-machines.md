@@ -171,7 +171,7 @@ Two things here are worse than on 192 hosts, and are still open. We take the sat
 ### The late reads
 
 All 13 late calls of the seven runs were reads, and ended 52 to 105 ms past their deadlines. On each of their hosts, a thread that only sleeps was at some time later than that.
-Nine were on hosts with 25 to 59% steal. For the other four, which include all three of run 7, the benchmark's watcher saw the whole machine stall at that very moment, for 60 to 120 ms.
+Ten were on hosts with 25 to 59% steal. For the other three, and for all of run 7, the benchmark's watcher saw the whole machine stall at that very moment, for 60 to 120 ms.
 
 So they fit the [known issue](../docs/known-issues.md#calls-that-end-more-than-50-ms-late) of a process that gets no processor, and one run without faults had six. That is an explanation, and the runs remain failures. We had no fix for it, so we made no third fault run.
 
