@@ -178,3 +178,37 @@ That model then made two allowances of its own. **Nobody else has checked them.*
   The promises allow that, but the check took a put to have had effect only if some call had seen it. It now also accepts one that made all its replicas, if every one of them lasted until it expired.
 - **A moved drive.** In the new `disks_moved_kept`, a miss is excused while the drives are being moved, and only for an object that another node then finds on one.
   The scenario now moves the second time between another pair of nodes, so that no drive goes back to a node whose log still lists its replicas.
+
+## The changes after `cf6c2b8`
+
+These were read, and not run, by a model that wrote none of them. No assertion about a promise was dropped, and no checker's allowance for a loss or a wrong answer grew.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The eviction test's puts are in its set-up (`da79dc2`) | Yes: a miss of a refused put needs no eviction | Stricter: every put must succeed. The doctoring is the same |
+| A client without descriptors has 60 s and 5 s, and dials one address (`4a8d240`) | Yes | **Nearly**, as below |
+| `status` has 60 s in place of 2 (`a19a768`) | Yes: a slow server's figures were left at 0 | Stricter where a test expects 0. None was about time |
+| `put_many` on tiny nodes is no expected failure (`9186f37`) | No: the product changed | Stricter |
+| The simulator's checks ignore what a restart finds anew on a disk, until it has a lease (`e52cf21`) | No: the product changed | Yes. It is the rule for a start without kept memory, and what the node held is still followed |
+| `KeptMemoryTakesNoOtherDiskThanItLeft` is renamed (`e52cf21`) | No: the product changed | Stricter: the memory must survive too |
+| A disk's permissions are checked before `down` (`e14b242`) | No: `down` now deletes it | Yes |
+| The test of a node's return under a quota is no expected failure (`6231969`) | No: the product changed | The same text, but **it proves little**, as below |
+| An earlier sleeper must keep its objects, in a story and in the model (`69ac9ca`) | No: the product changed | Stricter: the story has four variants, and the model lost its excuse |
+| Three of the simulator's excuses are narrowed (`2ada8e4`) | They were too wide | Stricter: each new case is one of the old. They answer [the three objections above](#the-last-changes) |
+| Bugs are planted side by side (`6f1a60d`) | No, but too slow | Yes for the bugs. **Slightly less** for the run without one, as below |
+| Five planted bugs follow their sources (`e52cf21`, `0be9d58`, `6f1a60d`, `98f8b39`) | They no longer fitted or compiled | Yes: each plants the same fault |
+| The simulator's `init` retries on any error but a refusal (`0c53b65`) | No: the product changed | Yes |
+| Restarted servers get a session of their own (`75843f7`) | Yes: they had less of the processors than from `up` | Yes |
+| CI runs in four rounds, with fewer workers for each core (`3306d02`) | No | Yes: it has every stage that it had, and a stage is skipped only if one that it needs has failed |
+| The simulator under sanitizers has 3,000 s in place of 900 (`3306d02`) | Yes: it has its own clock | Yes |
+| CI's temporary files are in memory, and `test-disks` is a new stage (`2dfef3f`) | No | Yes for the assertions, but it tries **less**, as below |
+
+**The descriptors.** The assertions are the same, and with one address they found a real fault. But that test no longer has a starved client dial several meta servers.
+
+**A node's return under a quota.** After waking the node, the test waits only until the namespace's `memory_bytes` are within the quota. That can be true at once, before the node has reported anything, so the old bug could pass.
+It should first wait until the node has its leases back. The stories of `AtItsQuota` and the audit's `quota_faults` do wait.
+
+**The planted bugs.** A run of seeds now counts as failed only if it prints a failing seed, whatever its exit code. So a simulator that dies without that line raises no false alarm. A bug would be reported as missed, which is safe.
+
+**CI's ledgers.** Only `test-disks` now runs a ledger on a real disk, and no test runs beside a compiler. So CI is less likely to meet a slow sync or a starved server by chance, as it did when it found the wait for SQLite's lock.
+The drives of `test_disks.py` never were in `TMPDIR`, but beside the program, so the sanitizers still test those on a real disk.
