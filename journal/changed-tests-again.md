@@ -212,3 +212,7 @@ It should first wait until the node has its leases back. The stories of `AtItsQu
 
 **CI's ledgers.** Only `test-disks` now runs a ledger on a real disk, and no test runs beside a compiler. So CI is less likely to meet a slow sync or a starved server by chance, as it did when it found the wait for SQLite's lock.
 The drives of `test_disks.py` never were in `TMPDIR`, but beside the program, so the sanitizers still test those on a real disk.
+
+**The fault test on separate machines** was judged only from [its account](six-hundred-machines.md#the-fault-test). Its limits, seed and load for each host are unchanged, and both runs stay recorded as failed.
+A host that drops every packet and loses power looks to the others like one that is destroyed. The late faults left less time to recover in one run, and cut for longer in the other.
+But **the takeover was smaller:** a thirteenth of the shards, and not a third. So a pass of this form would not have cleared the failure on 192.
