@@ -15,6 +15,11 @@ std::vector<NodeInfo*> Departures::Staying(const Entry& entry) const {
     NodeInfo& node = services_.roster[copy.node];
     if (copy.state != Copy::kHeld || copy.vacating || !catalog_.attached(copy.node) || !node.stays())
       continue;
+    // A run that has lost power still seems to be up, and its successor would answer its own roll call.
+    const auto leaves_from_there = [&](const Copy& other) {
+      return IsToLeave(other) && services_.roster[other.node].address() == node.address();
+    };
+    if (std::ranges::any_of(entry.copies, leaves_from_there)) continue;
     staying.push_back(&node);
     one_keeps |= copy.role == Copy::kKeeps;
   }

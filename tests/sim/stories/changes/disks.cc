@@ -475,6 +475,17 @@ TEST_P(Disks, OneIsStillEmptiedIfItsNodeHasRunWithoutIt) {
   ExpectNeverServed(*holder);
 }
 
+TEST_P(Disks, ADrainJustAfterALossOfPowerDoesNotCountOnTheEarlierRun) {
+  BeginWithOneCopy();
+  sim->Kill(*holder, /*lose_power=*/true);
+  sim->Start(*holder);
+  sim->RunFor(100ms);
+  sim->Drain(0, *holder, 30s, [](const Status&) {});
+  sim->RunFor(10s);
+  EXPECT_TRUE(holder->node->store().draining());
+  EXPECT_TRUE(Read("k").ok());
+}
+
 TEST_P(Disks, AStalledOneCostsOnlyTheObjectsThatAreAskedFor) {
   BeginWithOneCopy(/*drives=*/1);
   PutUntil([&] { return holder->node->stats().demotions >= 5; });
