@@ -108,7 +108,7 @@ class Trial(NamedTuple):
     def seeds(self, first: int, count: int) -> str:
         result = run(self.program("rangewell-sim"), "--first", first, "--seeds", count, "--max-failures", 1)
         line = re.search(r"^seed \d+: .{0,110}", result.stdout, re.MULTILINE)
-        return line[0] if line else ""
+        return (line[0] if line else "seeds: a crash") if result.returncode != 0 else ""
 
     def real_processes(self) -> str:
         """For a bug that only a hand-made sequence of messages shows."""
