@@ -177,6 +177,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
+- [drain-vouched-for-itself.md](bugs/drain-vouched-for-itself.md): A draining node vouched for its own earlier run, and dropped the last replica
 - [earlier-pool-restored.md](bugs/earlier-pool-restored.md): A backup of an earlier pool brought removed objects back
 - [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
 - [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link

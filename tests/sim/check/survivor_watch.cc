@@ -86,7 +86,7 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
   if (trouble >= kLongTrouble && history_.MayBeReplaced(tenure)) return;
   // A drain rests on another holder's word, which may be on its way, and which says nothing of damage.
   const auto vouched = [&](const Replica& other) {
-    return &other != &dropped && now - kRollCall <= other.until;
+    return other.node != dropped.node && now - kRollCall <= other.until;
   };
   const bool drained = dropped.node->drain_asked && tenure.until == kForever;
   if (drained && std::ranges::any_of(replicas_[tenure.version], vouched)) return;
