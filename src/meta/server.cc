@@ -482,7 +482,8 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   for (const wire::Uses::Use& use : message.uses().uses()) {
     if (Shard* shard = shards_->ForKey(use.key())) shard->TakeUse(node.id, use);
   }
-  for (const wire::QuotaUses::Use& use : message.quota_uses().uses()) quotas_->TakeUse(node, use);
+  for (const wire::QuotaUses::Use& use : message.quota_uses().uses())
+    quotas_->TakeUse(node, use, message.id());
   if (message.has_uses()) node.pending_uses.SendTo(*node.channel);
 }
 

@@ -7,11 +7,16 @@
 namespace rangewell::meta {
 namespace {
 
-// What the nodes have not yet reported is less than this share of a quota.
-constexpr uint64_t kUnreportedOneIn = 64;
+// What the nodes have not yet reported is less than this share of a quota, and so is an excess that waits for
+// its census.
+constexpr uint64_t kSlackOneIn = 128;
+// A census costs a message to every holder, so a small excess gets only so many in a period. After the last
+// put, one gathers what was unreported, and the next confirms it.
+constexpr int kCensusesPerPeriod = 2;
+constexpr Duration kPeriod = 500ms;
 // Only the age of a node's first victim is known, so it gives up at most this share before it is asked again.
 constexpr uint64_t kTrimOneIn = 8;
-// The others wait so long for a node that may have older replicas than theirs.
+// The others wait so long for a node that may have older replicas than theirs, or for its answer to a census.
 constexpr Duration kPatience = 100ms;
 
 }  // namespace
@@ -55,7 +60,10 @@ bool Quotas::FollowMap() {
     if (!Enforces(quota.name_space())) continue;
     const uint64_t mark = MarkOfNamespace(quota.name_space());
     accounts_.insert(before.extract(mark));
-    changed |= std::exchange(accounts_[mark].quota, quota.bytes()) != quota.bytes();
+    Account& account = accounts_[mark];
+    if (std::exchange(account.quota, quota.bytes()) == quota.bytes()) continue;
+    changed = true;
+    BeginCensus(mark, account);  // What was held before now may have been within the quota of its time.
   }
   return changed;
 }
@@ -65,65 +73,125 @@ void Quotas::FillHeartbeat(wire::MetaHeartbeat& heartbeat) const {
   for (const auto& [mark, account] : accounts_) {
     wire::MetaHeartbeat::QuotaWatch& watch = *heartbeat.add_quotas();
     watch.set_mark(mark);
-    watch.set_step(1 + account.quota / kUnreportedOneIn / roster_.count_up());
+    watch.set_step(1 + account.quota / kSlackOneIn / roster_.count_up());
   }
 }
 
-void Quotas::Account::Forget(NodeId node) {
-  const auto holder = holders.extract(node);
-  if (!holder) return;
-  bytes -= holder.mapped().bytes;
-  by_victim.erase({holder.mapped().victim_used, node});
+void Quotas::Account::Add(NodeId node, const Holder& holder) {
+  holders.emplace(node, holder);
+  if (holder.victim_used != kNever && holder.bytes > holder.cut) by_victim.emplace(holder.victim_used, node);
+  if (holder.awaited) {
+    ++awaited;
+  } else {
+    bytes += holder.bytes;
+    kept += holder.kept;
+    cut += holder.cut;
+  }
+}
+
+Quotas::Holder Quotas::Account::Remove(NodeId node) {
+  const auto found = holders.extract(node);
+  if (!found) return {};
+  const Holder& holder = found.mapped();
+  by_victim.erase({holder.victim_used, node});
+  if (holder.awaited) {
+    --awaited;
+  } else {
+    bytes -= holder.bytes;
+    kept -= holder.kept;
+    cut -= holder.cut;
+  }
+  return holder;
 }
 
 void Quotas::StopCounting(NodeId node) {
-  for (auto& [mark, account] : accounts_) account.Forget(node);
+  for (auto& [mark, account] : accounts_) account.Remove(node);
 }
 
-void Quotas::TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use) {
+void Quotas::TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint64_t census) {
   const auto found = accounts_.find(use.mark());
   if (found == accounts_.end()) return;
   Account& account = found->second;
-  account.Forget(node.id);
+  const Holder before = account.Remove(node.id);
   if (!node.stays()) return;  // Its replicas are being copied, and would count twice.
-  Holder& holder = account.holders[node.id] = {use.bytes(), use.gone(), use.victim_bytes()};
-  account.bytes += use.bytes();
-  if (use.has_victim() && use.bytes() > 0) {
+  Holder holder{use.bytes(), use.gone(), use.victim_bytes()};
+  const uint64_t left = use.gone() - std::min(use.gone(), before.gone);
+  holder.kept = std::min(use.bytes(), before.kept - std::min(before.kept, left));
+  holder.awaited = before.awaited && census < account.census;
+  if (use.has_victim()) {
     holder.victim_used = loop_.Now() - std::chrono::microseconds(std::min<uint64_t>(
                                            use.victim_unused_us(), std::chrono::years(10) / 1us));
-    account.by_victim.emplace(holder.victim_used, node.id);
   }
-  if (membership_.confirmed()) Enforce(use.mark(), account);
+  account.Add(node.id, holder);
+  Enforce(use.mark(), account);
+}
+
+void Quotas::EnforceAll() {
+  for (auto& [mark, account] : accounts_) {
+    account.censuses = 0;
+    Enforce(mark, account);
+  }
+}
+
+void Quotas::Enforce(uint64_t mark, Account& account) {
+  if (!membership_.confirmed()) return;
+  Trim(mark, account);
+  const uint64_t allowed = account.quota + account.cut;
+  if (account.bytes <= allowed) return;
+  const Time now = loop_.Now();
+  if (!timer_->pending()) timer_->Set(now + kPeriod, [this] { EnforceAll(); });
+  if (account.kept > allowed || (account.awaited > 0 && now < account.census_began + kPatience)) return;
+  if (account.censuses >= kCensusesPerPeriod && account.bytes - allowed <= account.quota / kSlackOneIn)
+    return;
+  ++account.censuses;
+  BeginCensus(mark, account);
+}
+
+void Quotas::BeginCensus(uint64_t mark, Account& account) {
+  account.census = ++last_census_;
+  account.census_began = loop_.Now();
+  wire::Message question;  // An order to evict nothing.
+  question.set_id(account.census);
+  question.mutable_trim()->set_mark(mark);
+  for (auto next = account.holders.begin(); next != account.holders.end();) {
+    auto& [node, holder] = *next++;
+    if (holder.awaited) {
+      account.Remove(node);  // Until it reports, or it would hold up every census.
+      continue;
+    }
+    holder.awaited = true;
+    holder.kept = holder.bytes;
+    roster_[node].channel->Send(question);
+  }
+  account.awaited = account.holders.size();
+  account.bytes = account.kept = account.cut = 0;
 }
 
 // An order says how much is to have left in all. So one that is repeated for a stale report does no harm, and
 // none evicts more because a put has landed since the report.
-void Quotas::Enforce(uint64_t mark, Account& account) {
+void Quotas::Trim(uint64_t mark, Account& account) {
   const Time now = loop_.Now();
-  while (account.bytes > account.quota && !account.by_victim.empty()) {
+  while (account.kept > account.quota + account.cut && !account.by_victim.empty()) {
     const NodeId node = account.by_victim.begin()->second;
-    Holder& holder = account.holders.at(node);
-    if (holder.ordered != kNever) {
-      if (now < holder.ordered + kPatience) return;
-      account.Forget(node);  // Until it reports. Younger replicas would otherwise go in the place of its own.
+    if (const Time ordered = account.holders.at(node).ordered; ordered != kNever) {
+      if (now < ordered + kPatience) return;
+      account.Remove(node);  // Until it reports. Younger replicas would otherwise go in the place of its own.
       continue;
     }
-    account.by_victim.erase(account.by_victim.begin());
-
-    const uint64_t wanted = std::min(account.bytes - account.quota, holder.bytes / kTrimOneIn);
-    const uint64_t cut = std::min(holder.bytes, std::max({wanted, holder.victim_bytes, uint64_t{1}}));
+    const uint64_t excess = account.kept - account.quota - account.cut;
+    Holder holder = account.Remove(node);
+    const uint64_t wanted = std::min(excess, holder.bytes / kTrimOneIn);
+    holder.cut = std::min(holder.bytes, std::max({wanted, holder.victim_bytes, uint64_t{1}}));
     // As if its replicas' ages were spread evenly.
-    holder.victim_used += FromSeconds(Seconds(now - holder.victim_used) * static_cast<double>(cut) /
+    holder.victim_used += FromSeconds(Seconds(now - holder.victim_used) * static_cast<double>(holder.cut) /
                                       static_cast<double>(holder.bytes));
     holder.ordered = now;
-    holder.bytes -= cut;
-    account.bytes -= cut;
-    if (holder.bytes > 0) account.by_victim.emplace(holder.victim_used, node);
+    account.Add(node, holder);
 
     wire::Message order;
     order.mutable_trim()->set_mark(mark);
     // A surplus victim can be larger than all that counts there.
-    order.mutable_trim()->set_gone(holder.gone += std::max(cut, holder.victim_bytes));
+    order.mutable_trim()->set_gone(holder.gone + std::max(holder.cut, holder.victim_bytes));
     roster_[node].channel->Send(order);
   }
 }

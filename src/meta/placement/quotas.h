@@ -4,6 +4,10 @@
 // smaller than an object. So one server adds up what the nodes hold. It is the owner of the shard that the
 // namespace's name would have as a key. While the sum is too large, it has the node with the least recently
 // used replica evict. No put waits for any of this, and nothing is evicted for a quota that is not exceeded.
+//
+// Reports are of different moments, so their sum may count a replica on both the node that it left and the
+// one that took it. A sum that is too large therefore only begins a *census*: every holder is asked again,
+// and what it has lost by the time it answers is taken off. What remains was all held when the census began.
 #pragma once
 
 #include <map>
@@ -24,33 +28,51 @@ class Quotas {
   // Says whether the nodes should be told.
   bool FollowMap();
   void FillHeartbeat(wire::MetaHeartbeat& heartbeat) const;
-  void TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use);
+  // `census` is the latest that the node had been asked for.
+  void TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint64_t census);
   void StopCounting(NodeId node);  // It is down, or has begun to drain.
 
  private:
   struct Holder {
-    uint64_t bytes = 0;  // These two are as they will be when the node has obeyed.
+    uint64_t bytes = 0;  // These three are as it last reported.
     uint64_t gone = 0;
     uint64_t victim_bytes = 0;
+    uint64_t kept = 0;     // At least so many of `bytes` have counted since before the census began.
+    bool awaited = false;  // It has yet to answer the census.
     Time victim_used = kNever;
-    Time ordered = kNever;  // Unless it has reported since.
+    Time ordered = kNever;  // Unless it has reported since,
+    uint64_t cut = 0;       // and to evict how much.
   };
   struct Account {
     uint64_t quota = 0;
-    uint64_t bytes = 0;
     std::map<NodeId, Holder> holders;
     std::set<std::pair<Time, NodeId>> by_victim;
+    // Sums over the holders that are not awaited.
+    uint64_t bytes = 0;
+    uint64_t kept = 0;
+    uint64_t cut = 0;
+    size_t awaited = 0;
 
-    void Forget(NodeId node);
+    uint64_t census = 0;  // The latest.
+    Time census_began = kLongAgo;
+    int censuses = 0;  // Since `timer_` last fired.
+
+    void Add(NodeId node, const Holder& holder);
+    Holder Remove(NodeId node);  // Empty, if it was none.
   };
 
   bool Enforces(std::string_view name_space) const;
   void Enforce(uint64_t mark, Account& account);
+  void Trim(uint64_t mark, Account& account);
+  void BeginCensus(uint64_t mark, Account& account);
+  void EnforceAll();
 
   io::Loop& loop_;
   Membership& membership_;
   Roster& roster_;
   std::map<uint64_t, Account> accounts_;  // By mark.
+  uint64_t last_census_ = 0;              // Of any account.
+  std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
 };
 
 }  // namespace rangewell::meta

@@ -161,6 +161,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   }
   link.channel.reset();
   link.inventory = {};
+  trimmer_.StreamClosed(link.number);
   if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, /*unreachable=*/false);
   Detach(shards_.StreamClosed(link.number));
@@ -263,7 +264,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
       link.channel->Send(*next);
   }
   if (message.has_uses()) HandleUses(message.uses());
-  if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim());
+  if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim(), message.id());
   if (message.has_drain()) HandleDrain(message.drain());
   if (message.has_order()) HandleOrder(link, message.id(), message.order());
 }
@@ -342,6 +343,7 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
     spdlog::info(drain.cancel() ? "the drain is cancelled"
                                 : "draining: nothing new is taken until a restart");
     store_.SetDraining(!drain.cancel());
+    if (drain.cancel()) trimmer_.DrainEnded();
     // They were for a node that stays, or for one that leaves.
     repairer_.Cancel([](const Repairer::Job&) { return true; });
   }

@@ -26,10 +26,11 @@ void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbea
   }
 }
 
-void Trimmer::TakeOrder(uint64_t server, const wire::Trim& trim) {
+void Trimmer::TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census) {
+  if (census != 0) censuses_[server] = census;
   const auto watch = watches_.find(trim.mark());
   if (watch == watches_.end() || watch->second.server != server) return;
-  watch->second.gone = trim.gone();
+  if (census == 0) watch->second.gone = trim.gone();
   Report(trim.mark());
 }
 
@@ -41,8 +42,11 @@ void Trimmer::Report(uint64_t mark) {
 }
 
 // Otherwise it may hold what an owner has removed, or has rebuilt elsewhere, so it says that it holds
-// nothing. A lease would not show that, since it outlasts the wait for a repair.
-bool Trimmer::CaughtUp() const { return loop_.Now() < oldest_sync_ + kSilenceLimit; }
+// nothing. A lease would not show that, since it outlasts the wait for a repair. An owner does not wait to
+// tell a draining node that it has been replaced.
+bool Trimmer::CaughtUp() const {
+  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + kSilenceLimit;
+}
 
 void Trimmer::NoteSync(Time oldest) {
   oldest_sync_ = oldest;
@@ -74,7 +78,10 @@ void Trimmer::Run() {
     use.set_victim_bytes(held->next->bytes);
     use.set_victim_unused_us(wire::ToMicros(held->next->unused_for));
   }
-  for (const auto& [server, report] : reports) send_(server, report);
+  for (auto& [server, report] : reports) {
+    report.set_id(censuses_[server]);
+    send_(server, report);
+  }
   if (!due_.empty()) timer_->Set(loop_.Now() + kBetweenTurns, [this] { Run(); });
 }
 

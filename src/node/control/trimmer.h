@@ -20,7 +20,9 @@ class Trimmer {
 
   // From a server of the node's own pool.
   void TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat);
-  void TakeOrder(uint64_t server, const wire::Trim& trim);
+  void TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census);  // 0 if it begins none.
+  void StreamClosed(uint64_t server) { censuses_.erase(server); }
+  void DrainEnded() { drain_ended_ = loop_.Now(); }
   void Report(uint64_t mark);  // Soon.
   void NoteSync(Time oldest);  // As ShardTable::OldestSync gives it.
 
@@ -40,6 +42,8 @@ class Trimmer {
   const Send send_;
   std::map<uint64_t, Watch> watches_;
   std::deque<uint64_t> due_;
+  std::map<uint64_t, uint64_t> censuses_;  // Each server's latest, which reports to it repeat as their id.
+  Time drain_ended_ = kLongAgo;
   Time oldest_sync_ = kLongAgo;
   bool caught_up_ = false;  // When that was noted.
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();

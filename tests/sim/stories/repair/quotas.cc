@@ -45,6 +45,15 @@ class AtItsQuota : public Story {
     sim->Resume(node);
   }
 
+  // The server that adds up what the nodes hold, or the other.
+  Program& Meta(bool enforcer) {
+    const wire::PoolMap map = sim->Map();
+    const uint64_t owner =
+        map.shards(static_cast<int>(ShardOf(StableHash(kNamespace), map.shards_size()))).owner();
+    const auto member = std::ranges::find(map.members(), owner, &wire::Member::id);
+    return sim->metas()[(member->address() == sim->metas()[0].address) == enforcer ? 0 : 1];
+  }
+
   void ExpectNothingEvicted() {
     sim->RunFor(15s);
     for (const Program& node : sim->nodes()) EXPECT_EQ(node.node->stats().evictions, 0U);
@@ -161,6 +170,62 @@ TEST_P(AtItsQuota, NorDoesASurplusCopyThatTakesAnothersPlace) {
   sim->RunFor(5s);
   sim->Drain(1, *first, 10s, [](const Status&) {});
   ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, NorDoesADrainThatTheEnforcerHearsOfLast) {
+  PauseFor(*first, 16s);
+  sim->RunFor(5s);
+  sim->Drain(1, *second, 10s, [](const Status&) {});
+  Slow(second->id(), Meta(/*enforcer=*/true).id(), GetParam() % 2 == 0 ? 50ms : 700ms);
+  ExpectNothingEvicted();
+  EXPECT_EQ(second->node->stats().object_bytes, 0U);
+}
+
+TEST_P(AtItsQuota, NorDoesADrainThatEndsBeforeItsNodeHearsThatItWasReplaced) {
+  PauseFor(*first, 16s);
+  sim->RunFor(5s);
+  sim->Drain(1, *second, 300ms, [](const Status&) {});
+  Until([&] { return second->node->stats().draining; });
+  Slow(Meta(/*enforcer=*/false).id(), second->id(), 1800ms);
+  sim->RunFor(300ms);
+  sim->CancelDrain(0, *second, 5s);
+  sim->RunFor(2s);
+  Heal();
+  ExpectNothingEvicted();
+  EXPECT_FALSE(second->node->stats().draining);
+}
+
+TEST_P(AtItsQuota, NorDoesAMemberThatReportsLaterThanItsSuccessor) {
+  PauseFor(*first, 16s);
+  sim->RunFor(5s);
+  Slow(second->id(), Meta(/*enforcer=*/true).id(), 700ms);
+  sim->network().firewalled = {second->address};
+  sim->RunFor(20s);
+  sim->network().firewalled = {};
+  ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, NorDoesAPutThatIsReportedBeforeTheRemoveThatMadeRoom) {
+  Slow(first->id(), Meta(/*enforcer=*/true).id(), GetParam() % 2 == 0 ? 50ms : 700ms);
+  for (int i = kObjects - 1; i > 0; --i) {
+    EXPECT_CODE(Remove(std::to_string(i)), kOk);
+    EXPECT_CODE(Put(std::to_string(i)), kOk);
+  }
+  ExpectNothingEvicted();
+}
+
+TEST_P(AtItsQuota, ItIsStillEnforcedIfEveryNodeIsSlowToAnswer) {
+  for (const Program& node : sim->nodes()) Slow(node.id(), Meta(/*enforcer=*/true).id(), 200ms);
+  Fill("new");
+  sim->RunFor(3s);
+  EXPECT_LE(BytesHeld(*sim), kQuota);
+}
+
+TEST_P(AtItsQuota, ItIsBackWithinASecondOfItsLastPut) {
+  for (int i = 0; i < kObjects; ++i) EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
+  if (GetParam() % 2 == 0) sim->Pause(*first);
+  sim->RunFor(1s);
+  EXPECT_LE(BytesHeld(*sim), kQuota);
 }
 
 TEST_P(AtItsQuota, SurplusCopiesGoWithTheirObjects) {
