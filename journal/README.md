@@ -326,6 +326,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
 - [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
+- [sum-of-different-moments.md](bugs/sum-of-different-moments.md): A drain evicted from a namespace that was within its quota
 - [surplus-copies-counted.md](bugs/surplus-copies-counted.md): A node that returned cost a namespace near its quota its oldest objects
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace

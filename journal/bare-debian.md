@@ -49,7 +49,7 @@ Seven of those seeds were run again on tmpfs, where no pool stalled. The table h
 | It takes surplus copies | They were counted before eight failures | Each had 13 or more |
 | A late meta server is enough | 17 drains with about 25 surplus copies, eight of them while one was paused | None failed |
 
-**Likely cause,** not confirmed. As a drain begins, an owner makes surplus holders members at once. They can report to the server that adds up before it has the draining node's heartbeat.
+**Cause,** since [confirmed and fixed](bugs/sum-of-different-moments.md). As a drain begins, an owner makes surplus holders members at once. They can report to the server that adds up before it has the draining node's heartbeat.
 That is the [head start that is no proof](bugs/surplus-copies-counted.md).
 
 ## An old copy empties the disk beside it

@@ -47,6 +47,7 @@ The most was sampled between bursts of puts, so it misses the peak within one. S
 - **Orders first said how much to keep.** That seemed idempotent, but it also evicted a put that had landed since the report: 7 of 8. They now say how much is to have left in all.
 - **A restarted node counted versions that had been removed meanwhile,** and 3 of 48 live objects went. It now reports nothing until it has every lease. Only a tester's script checks this.
 - **A node that returned after its replicas were rebuilt** took the namespace over its quota. 7 of 48 objects went while 24 kept three copies. [Surplus copies no longer count](bugs/surplus-copies-counted.md).
+- **A sum of reports from different moments counted a replica twice.** [A census now confirms it](bugs/sum-of-different-moments.md).
 - **A write's steps doubled without limit,** so one that stopped just past half of a node-sized object could evict everything else. A story with a hostile tenant began to fail with 7 evictions, and passes with steps of at most a 16th of the node.
 
 ## Figures

@@ -18,6 +18,6 @@ That needs a member to stop counting before another holder starts:
 - A surplus holder takes a silent member's place only after the grace that a repair would give. It used to do so at once, even during a takeover's inventories.
 - A member that is up is told before its successor, and reports at once. A draining node stops counting with the heartbeat that says so.
 
-The last of these orders messages on different connections, so it is a head start and no proof. Relays of hot objects are kept apart, and never counted.
+The last of these orders messages on different connections, so it is a head start and no proof. It [was not enough](sum-of-different-moments.md). Relays of hot objects are kept apart, and never counted.
 
 **The price.** Surplus copies are spares, and stay until their node needs room or the quota reaches their objects. So a namespace can hold more memory than its quota, by what returning nodes had.
