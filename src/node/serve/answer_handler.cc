@@ -54,7 +54,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const size_t buffers =
       (may_stall ? kStalledAnswerBytes : 0) + (on_disk ? storage::DiskRead::MemoryFor(*extents) : 0);
   if (!session_.Charge(extents->capacity() * sizeof(Extent) + buffers) ||
-      (on_disk && on_disk->log.overloaded()))
+      (on_disk && on_disk->log.overloaded(purpose == Store::kFurtherRequest)))
     return {wire::BUSY};
   from_disk_ = on_disk != nullptr;
   return {wire::OK, std::move(replica), std::move(on_disk), std::move(relay), std::move(*extents)};

@@ -10,6 +10,10 @@ namespace {
 // Reads share the drive with these, and its thread with the copying.
 constexpr size_t kBlocksPerWrite = 256;
 constexpr size_t kMaxWritesAtOnce = 4;
+// A read fails if any of its requests is refused. With one limit for all, the drive would work only for reads
+// that fail (journal/bugs/disk-reads-all-busy.md).
+constexpr uint64_t kReadAheadBelow = 32 * kMiB;
+constexpr uint64_t kBeginReadsUpTo = 96 * kMiB;
 constexpr uint64_t kMaxBytesBeingRead = 128 * kMiB;
 constexpr Duration kRestAfterFailure = 10s;
 
@@ -292,7 +296,11 @@ void DiskLog::Retire() {
   }
 }
 
-bool DiskLog::overloaded() const { return bytes_being_read_ > kMaxBytesBeingRead; }
+bool DiskLog::has_room_to_read_ahead() const { return bytes_being_read_ < kReadAheadBelow; }
+
+bool DiskLog::overloaded(bool read_has_begun) const {
+  return bytes_being_read_ > (read_has_begun ? kMaxBytesBeingRead : kBeginReadsUpTo);
+}
 
 void DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
                    std::function<void(bool)> done) {

@@ -77,8 +77,10 @@ class DiskLog {
   // are right. `done` says whether all that was so. The owner has heard of it if not.
   void Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
             std::function<void(bool)> done);
-  // Whether so much is waiting to be read that no further read should begin.
-  bool overloaded() const;
+  // As more is waiting to be read, first nothing should be read ahead, then no further read should begin, and
+  // last no further request of a read that has begun.
+  bool has_room_to_read_ahead() const;
+  bool overloaded(bool read_has_begun) const;
   // For one thread. Says how many calls in a row have found reads waiting, and none ended since the last.
   int CountStill();
   // Fails the reads that are waiting. The drive is then stalled until one of them ends after all.

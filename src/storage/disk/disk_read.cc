@@ -191,6 +191,7 @@ DiskRead::Piece DiskRead::Next() {
 void DiskRead::Release() {
   for (; window_ > 0; --window_) windows_.pop_front();
   while (windows_.size() < kMaxWindows && !walk_.done()) {
+    if (!windows_.empty() && !copy_->log.has_room_to_read_ahead()) break;
     const auto window = windows_.emplace_back(std::make_shared<Window>(copy_, walk_));
     copy_->log.Read(
         copy_, window->Transfers(), [window] { return window->Check(); },

@@ -1,4 +1,5 @@
-// Reads some extents of an object from its drive, a few windows ahead of whoever sends them on.
+// Reads some extents of an object from its drive, a few windows ahead of whoever sends them on, unless the
+// drive has enough to do.
 //
 // Only the blocks that the extents touch are read, and the marks of parts that they do not touch throughout.
 // Every block is checked before it is given out. The reader checks again, but a drive that lost a write could
