@@ -369,6 +369,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
 - [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
 - [sound-disk-emptied.md](bugs/sound-disk-emptied.md): A sound disk was emptied beside kept memory, or beside an older disk
+- [old-copy-beside-its-disk.md](bugs/old-copy-beside-its-disk.md): An old copy of a disk cost its original's objects
+- [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail
 - [acknowledgement-skipped.md](bugs/acknowledgement-skipped.md): A node that waited for room left bytes unacknowledged
 - [memory-for-disks.md](bugs/memory-for-disks.md): The check of `--memory` ignored what disks need
 - [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind

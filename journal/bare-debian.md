@@ -60,3 +60,5 @@ That is the [head start that is no proof](bugs/surplus-copies-counted.md).
 
 **Cause.** `DiskTier::Adopt` keeps the copy that is read first. If that disk's label is then refused, the replica goes, though a believed disk has it too.
 It could keep the copy with the later label, or both until they are judged. Seven earlier runs lost nothing. Probably the log still had every change that their copies had missed.
+
+**Fixed** by [taking the copy with the later label](bugs/old-copy-beside-its-disk.md).

@@ -28,4 +28,4 @@ A disk is emptied once a node has run at its address without it for about 15 s. 
 The only cure is to hold the checkpoint back. But an owner cannot tell a disk that will return from one that was thrown away, and its roster has no entry for a run that has a successor.
 Every replaced drive would make each put wait for the ledger until an operator forgot it. That needs a name for each disk in the log, and a command. `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` asserts the loss.
 
-A version that is on two of a node's disks is kept only if the disk that was read first is believed.
+A version that is on two of a node's disks was kept only if the disk that was read first was believed. That is [now fixed](old-copy-beside-its-disk.md).

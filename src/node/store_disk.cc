@@ -15,6 +15,11 @@ constexpr size_t kLargestPromotionOneIn = 16;
 // As ReadHistory counts them. That takes three reads within about a second, or more over several.
 constexpr double kPromoteFromReads = 2.5;
 
+bool IsOfTheSamePut(const Replica& replica, const Holding& holding) {
+  return replica.published() && replica.key() == holding.key && replica.digest() == holding.digest &&
+         replica.origin().stamp == holding.origin.stamp;
+}
+
 }  // namespace
 
 // What this put takes should have been saved for the last one, so there must be as much again for the next.
@@ -37,19 +42,26 @@ void Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count) {
   }
 }
 
-void Store::Disk::Recover(const std::function<void()>& scanned) {
+void Store::Disk::Recover(const StampsIn& stamps_in, const std::function<void()>& scanned) {
   recovered_.emplace();
   for (DiskLog* log : tier_.logs()) {
-    log->Recover([this, log, scanned](storage::Scanned found) {
+    log->Recover([this, log, stamps_in, scanned](storage::Scanned found) {
+      auto stamps = found.label ? stamps_in(found.label->control) : std::vector<Stamp>();
       if (std::lock_guard lock(store_.mutex_); recovered_ && found.label)
-        recovered_->push_back(
-            {log, found.label->number, std::move(found.label->control), found.listings.size()});
+        recovered_->push_back({log, found.label->number, std::move(found.label->control),
+                               found.listings.size(), std::move(stamps)});
       for (storage::Listing& listing : found.listings) {
         if (!Adopt(*log, listing)) break;
       }
       scanned();
     });
   }
+}
+
+Stamp Store::Disk::StampOn(const DiskLog& log, const Replica& replica) const {
+  const auto drive = std::ranges::find(*recovered_, &log, &Recovered::log);
+  if (drive == recovered_->end() || drive->stamps.empty()) return {};
+  return drive->stamps[ShardOf(replica.key_hash(), drive->stamps.size())];
 }
 
 // False once it is too late.
@@ -61,6 +73,11 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
                                                   std::move(fragments), id});
   std::lock_guard lock(store_.mutex_);
   if (!recovered_) return false;
+  if (Replica* listed = store_.index_.Find(holding.version)) {
+    const DiskPin other = tier_.Open(*listed);
+    if (other && StampOn(other->log, *listed) < StampOn(log, *listed))
+      IsOfTheSamePut(*listed, holding) ? tier_.EraseCopy(*listed) : DisownCopy(*listed);
+  }
   Replica* replica = store_.index_.Find(holding.version);
   if (replica == nullptr) {
     replica = store_.index_.Add(Replica::From(holding));
@@ -68,8 +85,7 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
     store_.stats_.object_bytes += replica->size;
     store_.namespaces_.Add(*replica);
     store_.ExpectExpiry(*replica);
-  } else if (!replica->published() || replica->key() != holding.key || replica->digest() != holding.digest ||
-             replica->origin().stamp != holding.origin.stamp) {
+  } else if (!IsOfTheSamePut(*replica, holding)) {
     return true;
   }
   tier_.Adopt(*replica, std::move(copy));

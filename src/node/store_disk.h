@@ -22,9 +22,12 @@ class Store::Disk final : private storage::DiskLog::Owner {
     uint64_t number = 0;  // This and the next are its label's.
     std::string control;
     size_t replicas = 0;
+    std::vector<Stamp> stamps;  // By shard. A label with a later one is believed wherever this one is.
   };
-  // Lists what the drives' labels name. `scanned` is called once for each drive, on any thread.
-  void Recover(const std::function<void()>& scanned);
+  using StampsIn = std::function<std::vector<Stamp>(const std::string& control)>;
+  // Lists what the drives' labels name. A version that several name is taken from the one with the latest
+  // stamp. `scanned` is called once for each drive. Both are called on any thread.
+  void Recover(const StampsIn& stamps_in, const std::function<void()>& scanned);
   std::vector<Recovered> EndRecovery();      // A drive that has not answered by now counts as empty.
   void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
   void Disown(const storage::DiskLog& log, uint32_t shard);
@@ -55,6 +58,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void SegmentReused(storage::DiskLog& log, const Version& for_version) override;
   void Unreadable(const storage::DiskCopy& copy) override;
   bool Adopt(storage::DiskLog& log, storage::Listing& listing);
+  Stamp StampOn(const storage::DiskLog& log, const Replica& replica) const;
   void DisownCopy(Replica& replica);
   void KeepToAllowance(Version for_version);
   void LoseCopy(Replica& replica, const Version& for_version);

@@ -20,6 +20,14 @@ constexpr Duration kAwaitLastLabelFor = 10s;
 
 Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.last_lease()); }
 
+std::vector<Stamp> LastLeasesIn(const std::string& label) {
+  kept::Control control;
+  std::vector<Stamp> leases;
+  if (control.ParseFromString(label))
+    std::ranges::transform(control.shards(), std::back_inserter(leases), LastLeaseOf);
+  return leases;
+}
+
 // The shard knows all that its latest label does, and may have missed any change since its earliest.
 void Merge(kept::Shard& shard, const kept::Shard& label) {
   if (shard.listed() && !shard.from_disk()) *shard.mutable_memory_synced() = shard.synced();
@@ -56,7 +64,7 @@ DiskLabels::DiskLabels(io::Loop& loop, Store::Disk& disk, Hooks hooks)
       timer_(loop.NewTimer()) {}
 
 void DiskLabels::Recover() {
-  disk_.Recover([this, &loop = loop_] {
+  disk_.Recover(LastLeasesIn, [this, &loop = loop_] {
     loop.Post([this] {
       if (++scanned_ == logs_.size() && on_recovered_) EndRecovery();
     });
@@ -69,7 +77,7 @@ void DiskLabels::WhenRecovered(io::Callback done) {
 }
 
 void DiskLabels::EndRecovery() {
-  for (const auto& [log, number, control, replicas] : disk_.EndRecovery()) {
+  for (const auto& [log, number, control, replicas, stamps] : disk_.EndRecovery()) {
     Found& found = found_.emplace_back(Found{.log = log, .number = number, .replicas = replicas});
     if (!found.control.ParseFromString(control)) found.control.Clear();
     first_number_ = std::max(first_number_, number + 1);

@@ -44,12 +44,19 @@ class StoreWithDisk : public testing::Test {
     RunDrives();
   }
 
+  // A label's control has a character for each shard, which is its epoch.
+  static std::vector<Stamp> StampsIn(const std::string& control) {
+    std::vector<Stamp> stamps;
+    for (const unsigned char epoch : control) stamps.push_back({epoch});
+    return stamps;
+  }
+
   // As after a crash.
   std::vector<Store::Disk::Recovered> Restart() {
     const uint64_t memory = store_->capacity();
     store_.reset();
     Start(memory, /*drive_bytes=*/0, /*drives=*/0);
-    store_->disk()->Recover([] {});
+    store_->disk()->Recover(StampsIn, [] {});
     RunDrives();
     return store_->disk()->EndRecovery();
   }
@@ -486,6 +493,49 @@ TEST_F(StoreWithDisk, ALabelNamesNothingThatAnotherCopyOfItsDriveWasGiven) {
   EXPECT_EQ(Saved(), common);
 }
 
+TEST_F(StoreWithDisk, AVersionOnTwoDrivesIsTakenFromTheOneWithTheLaterStampInItsShard) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 80) Put();
+  Label("12");
+  const auto clone = std::make_shared<FakeDrive>(16 * kMiB);
+  clone->bytes = drives_[0]->bytes;
+  Label("21");
+  const std::set<uint64_t> saved = Saved();
+  ASSERT_GT(saved.size(), 30U);
+  drives_.push_back(clone);
+  Restart();
+  EXPECT_EQ(Saved(), saved);
+  EXPECT_TRUE(AllAreSound());
+  EXPECT_EQ(store_->disk()->tier().bytes(), saved.size() * kSize);
+  for (const uint64_t i : saved) {
+    EXPECT_EQ(store_->disk()->LogOf(VersionFor(i)),
+              store_->disk()->tier().logs()[ShardOf(StableHash(KeyFor(i)), 2)]);
+  }
+}
+
+TEST_F(StoreWithDisk, AnOldCopyDoesNotHideALaterPutThatWasGivenTheSameVersion) {
+  Start(4 * kMiB, 16 * kMiB);
+  PushOut(Put());
+  Label("1");
+  const auto clone = std::make_shared<FakeDrive>(16 * kMiB);
+  clone->bytes = drives_[0]->bytes;
+  store_->Clear();
+  puts_ = 0;
+  PushOut(Put(kSize + 1));
+  Label("2");
+  stalled_ = drives_[0];  // So that it is read last.
+  drives_.push_back(clone);
+  store_.reset();
+  Start(4 * kMiB, 16 * kMiB);
+  store_->disk()->Recover(StampsIn, [] {});
+  RunDrives();
+  ASSERT_EQ(OnDisk(0)->manifest->size(), kSize);
+  stalled_.reset();
+  RunDrives();
+  EXPECT_EQ(OnDisk(0)->manifest->size(), kSize + 1);
+  EXPECT_TRUE(AllAreSound());
+}
+
 TEST_F(StoreWithDisk, AReadOnlyDriveGoesOnServingWhatItHas) {
   Start(4 * kMiB, 16 * kMiB);
   while (puts_ < 300) Put();
@@ -496,6 +546,23 @@ TEST_F(StoreWithDisk, AReadOnlyDriveGoesOnServingWhatItHas) {
   EXPECT_GE(Saved().size(), found - 12);  // Those of the one segment that it has tried to begin.
   EXPECT_TRUE(AllAreSound());
   EXPECT_EQ(store_->disk()->tier().logs()[0]->labelled(), 0U);
+}
+
+// A client has up to six requests under way for each large read.
+TEST_F(StoreWithDisk, ABusyDriveStopsReadingAheadAndThenRefusesNewReadsBeforeThoseThatHaveBegun) {
+  Start(8 * kMiB, 32 * kMiB);
+  PushOut(Put(2 * kMiB));
+  const storage::DiskPin copy = OnDisk(0);
+  const std::vector<Extent> whole{{0, 2 * kMiB}};
+  std::deque<DiskRead> requests;
+  while (!copy->log.overloaded(/*read_has_begun=*/false)) requests.emplace_back(copy, whole);
+  const size_t begun = requests.size();
+  EXPECT_GT(begun, 16 * 6U);
+  while (!copy->log.overloaded(/*read_has_begun=*/true)) requests.emplace_back(copy, whole);
+  EXPECT_GT(requests.size(), begun + 6);
+  EXPECT_TRUE(Finish(requests.back(), 0, *copy->manifest, whole));
+  EXPECT_TRUE(Finish(requests.front(), 0, *copy->manifest, whole));
+  EXPECT_TRUE(copy->log.has_room_to_read_ahead());
 }
 
 TEST_F(StoreWithDisk, GivingUpOnAStalledDriveCostsOnlyWhatWasBeingRead) {

@@ -115,6 +115,19 @@ class Disks : public Story {
     sim->Resume(node);
   }
 
+  // Restarts the holder with the backup as well as its own disks. Odd seeds put the backup first, and with
+  // the later seeds it keeps its memory.
+  void RestartBesideBackup() {
+    const auto add_backup = [&] {
+      auto& media = holder->media;
+      media.insert(GetParam() % 2 == 1 ? media.begin() : media.end(), backup.begin(), backup.end());
+    };
+    if (GetParam() <= 2) return sim->Kill(*holder), add_backup(), sim->Start(*holder);
+    sim->StopToRestart(*holder, [&](node::KeptMemory&) { add_backup(); });
+    Until([&] { return holder->paused(); });
+    sim->Resume(*holder);
+  }
+
   static bool HasLease(Program& node) { return node.node->store().leases().CoverAll(node.process->Now()); }
   void AwaitLease(Program& node) {
     Until([&] { return HasLease(node); });
@@ -462,6 +475,35 @@ TEST_P(Disks, OfSeveralNodesAreEachJudgedByTheirOwnLabel) {
   }
   ExpectNeverServed(node);
   EXPECT_EQ(node.node->stats().disk_replicas, saved);
+}
+
+TEST_P(Disks, AnOldCopyCostsItsOriginalNothing) {
+  BeginWithOneCopy();
+  Put("changing"), Remove("changing");
+  sim->RunFor(kCheckpointed);
+  const uint64_t saved = holder->node->stats().disk_replicas;
+  RestartBesideBackup();
+  ExpectServed(*holder);
+  EXPECT_EQ(holder->node->stats().disk_replicas, saved);
+  sim->RunFor(kLabelled);
+  Restart(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, AnOldCopyBringsNothingBackBesideItsOriginal) {
+  BeginWithOneCopy();
+  LoseAndReplace([&] { sim->RunFor(kCheckpointed); });
+  RestartBesideBackup();
+  ASSERT_TRUE(holder->unjudged.contains(version));
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, ARecentCopyBringsNothingBackBesideItsOriginal) {
+  BeginWithOneCopy();
+  EXPECT_TRUE(Remove("k").yes);
+  RestartBesideBackup();
+  ASSERT_TRUE(holder->unjudged.contains(version));
+  ExpectNeverServed(*holder);
 }
 
 // A known issue. Nothing holds the checkpoint back for a disk whose node has a successor.
