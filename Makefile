@@ -14,7 +14,7 @@ export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 .PHONY: all demo bench bench-engines bench-lmcache figures test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
-.PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator test-disks tidy-new
+.PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -61,10 +61,6 @@ test: test-deps compile ## Run the C++ tests, then those on pools of real proces
 	$(VENV_PYTHON) -B tests/audit/selftest.py >/dev/null
 	$(PYTEST)
 	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/api/test_shared_memory.py
-
-test-disks: test-deps compile ## Run only the tests of nodes' disks, on the file system of TMPDIR
-	ctest --preset release -j $(TEST_JOBS) -R 'Disk|Drive'
-	$(PYTEST) tests/cluster/faults/test_disks.py
 
 test-engines: compile-package ## Test with real engines, which it installs in .venv-engines (8 GB)
 	@scripts/install-engines.sh

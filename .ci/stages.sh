@@ -4,9 +4,8 @@ logs=$PWD/build-ci
 rm -rf "$logs"
 mkdir "$logs" || exit
 # A shared disk can hold up a sync for a minute, which stops every test's ledger. So they go in memory, if it has room.
-on_disk=${TMPDIR:-/tmp}
 scratch=/dev/shm
-(($(df --output=avail -m $scratch | tail -n 1) >= 48 * 1024)) || scratch=$on_disk
+(($(df --output=avail -m $scratch | tail -n 1) >= 48 * 1024)) || scratch=${TMPDIR:-/tmp}
 scratch=$(mktemp -d -p "$scratch" ci.XXXX) || exit
 chmod 755 "$scratch"
 trap 'rm -rf "$scratch"' EXIT

@@ -137,4 +137,6 @@ Under a sanitizer, a shard of the simulator may now take 3,000 s of real time. I
 
 To find the engines' failure, we ran their tests three times: on a busy machine, with ten workers on ten shared cores, and on three cores that we stalled for up to 0.9 s at random. The first two runs passed.
 In the third a test failed, though not for the stalls. Other work had left 4.8 GB to be written, a sync took over 15 s, and every SQLite ledger on the machine stopped.
-In CI those tests began just after 7 GB of engines had been installed, so that is our best guess at its failure. Its temporary folders are now in memory. One more stage repeats the tests of disks on the real disk, when nothing else uses it.
+In CI those tests began just after 7 GB of engines had been installed, so that is our best guess at its failure. Its temporary folders are now in memory. We also added a stage that repeated the tests of disks on the real disk, and took it out again: their drives lie beside the program, and so were always there.
+
+The first run in four rounds, of `0f8670ea`, is in [the outcome](outcome.md).
