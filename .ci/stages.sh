@@ -56,6 +56,7 @@ stage() {
     time placed "$place" env --default-signal=INT,QUIT TMPDIR="$scratch/$name" "$@" \
       </dev/null &>>"$logs/$name.log"
   } 2>&1) && touch "$logs/$name.passed" && result=passed
+  rm -rf "${scratch:?}/$name"
   row "$name" $result "$(clock $began)" "$(clock $((SECONDS - began)))" "$(clock $((processor)))" >>"$logs/times"
   echo "[$(clock $SECONDS)] $name: $result"
   passed "$name"
