@@ -375,3 +375,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [memory-for-disks.md](bugs/memory-for-disks.md): The check of `--memory` ignored what disks need
 - [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind
 - [takeover-read-all-logs.md](bugs/takeover-read-all-logs.md): A takeover in a large pool stalled on one page of the ledger
+- [a-wrong-ledger-took-the-pool.md](bugs/a-wrong-ledger-took-the-pool.md): A server with an empty ledger took the pool over during an outage
+- [engine-test-timed-out.md](bugs/engine-test-timed-out.md): An engine's test timed out in CI
+- [forgotten-node-after-a-wipe.md](bugs/forgotten-node-after-a-wipe.md): What a tester found after wiping the ledger
+- [no-wait-for-a-restarted-holders-lease.md](bugs/no-wait-for-a-restarted-holders-lease.md): A read gave up on a restarted holder during a takeover
+- [one-servers-lost-ledger-ended-calls.md](bugs/one-servers-lost-ledger-ended-calls.md): One server's lost ledger ended calls
+- [shards-moved-back-too-soon.md](bugs/shards-moved-back-too-soon.md): Shards moved back before the waiting puts had been served
+- [waiting-for-sqlite.md](bugs/waiting-for-sqlite.md): Waiting for SQLite's lock starved its holder
+- [weights-named-in-part.md](bugs/weights-named-in-part.md): Two sets of weights could get one name
