@@ -45,7 +45,12 @@ void LedgerSweeper::FindUnusedLists() {
     for (const wire::View& view : head.views()) referred_to_.insert(view.members());
     for (const auto& absence : head.absences()) referred_to_.insert(absence.nodes());
   };
-  scan_.emplace(loop_, ledger_, keys::Under(keys::kLogs), look, [this] { DeleteUnusedLists(); });
+  scan_.emplace(loop_, ledger_, keys::Under(keys::kHeads), look, [this, look] {
+    const ledger::Scan own{.begin = keys::List(membership_.id(), 0),
+                           .end = keys::List(membership_.id() + 1, 0)};
+    scan_.emplace(loop_, ledger_, SweepsForOthers() ? keys::Under(keys::kLists) : own, look,
+                  [this] { DeleteUnusedLists(); });
+  });
 }
 
 // Only a list's maker begins to refer to it. So one that its maker had given up before this sweep began, and

@@ -6,12 +6,26 @@
 #include "meta/log/ledger_keys.h"
 
 namespace rangewell::meta {
+namespace {
+
+// The server that logged the shard's latest view, or 0.
+uint64_t LastOwner(const std::map<std::string, ledger::Cell>& heads, uint32_t shard) {
+  const auto cell = heads.find(keys::Head(shard));
+  wire::LogHead head;
+  if (cell == heads.end() || !ParseChecked(cell->second, head) || head.views().empty()) return 0;
+  const wire::View& latest = *head.views().rbegin();
+  return latest.servers().empty() ? 0 : latest.servers(0).id();
+}
+
+}  // namespace
 
 void LogReader::Read(uint32_t shard, std::function<void(Found)> done) {
   waiting_.push_back({shard, std::move(done)});
   if (!scan_) timer_->Set(loop_.Now(), [this] { Begin(); });
 }
 
+// All the lists of a large pool come to megabytes, and every heir of a dead server reads at once. So the last
+// owner's lists are tried first.
 void LogReader::Begin() {
   auto keep = [this](const ledger::Cell& cell) {
     if (cell.key.starts_with(keys::kLists)) {
@@ -20,8 +34,20 @@ void LogReader::Begin() {
       heads_[cell.key] = cell;
     }
   };
-  scan_.emplace(loop_, ledger_, keys::Under(keys::kLogs), keep,
-                [this, requests = std::exchange(waiting_, {})] { Finish(requests); });
+  auto read = [this, keep](ledger::Scan range, io::Callback done) {
+    scan_.emplace(loop_, ledger_, std::move(range), keep, std::move(done));
+  };
+  const uint32_t first = waiting_.front().shard;
+  auto read_other_lists = [this, read, requests = std::exchange(waiting_, {})] {
+    const auto incomplete = [this](const Request& request) { return Assemble(request.shard).damaged; };
+    if (std::ranges::none_of(requests, incomplete)) return Finish(requests);
+    read(keys::Under(keys::kLists), [this, requests] { Finish(requests); });
+  };
+  read(keys::Under(keys::kHeads), [=, this] {
+    const uint64_t owner = LastOwner(heads_, first);
+    if (owner == 0) return read_other_lists();
+    read({.begin = keys::List(owner, 0), .end = keys::List(owner + 1, 0)}, read_other_lists);
+  });
 }
 
 void LogReader::Finish(const std::vector<Request>& requests) {

@@ -55,6 +55,18 @@ TEST_P(Story, ATakeoverEndsThoughLargePagesNeverArriveInTime) {
   sim->ledger().ignores = nullptr;
 }
 
+TEST_P(Story, AnHeirDoesNotWaitForTheListsOfOtherServers) {
+  Begin({.metas = 3});
+  Put("k");
+  sim->RunFor(30s);  // The views of the shard's first owner are retired by now.
+  sim->ledger().ignores = [](const ledger::Scan& scan) {
+    return scan.begin <= meta::keys::kLists && meta::keys::kLists < scan.end;
+  };
+  sim->Kill(Owner("k"));
+  EXPECT_TRUE(Remove("k").yes);
+  sim->ledger().ignores = nullptr;
+}
+
 // Only a node that has missed a change has to wait for them.
 TEST_P(Story, AShardOpensBeforeItsTombstonesAreLoaded) {
   Begin({.shards = 1});
