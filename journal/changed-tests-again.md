@@ -172,7 +172,7 @@ These are the changes to `tests/audit` from `e734e1f` to `cf6c2b8`, read by a mo
 
 Each tightened rule of the checker has a doctored record in `selftest.py` that it must refuse. All 158 records of [the next run](../tests/audit/results/cf6c2b8.md) were judged both ways, and the old checks had hidden nothing in them.
 
-That model then made two allowances of its own. **Nobody else has checked them.**
+That model then made two allowances of its own. Another read the first, and found it sound. **No check of the second is recorded.**
 
 - **A put that expired unseen.** A put with a timeout of 5 ms and a `ttl` of 10 ms replaced the object of a holder that had been silent for 12 s. Both its nodes logged it as published, and then as expired.
   The promises allow that, but the check took a put to have had effect only if some call had seen it. It now also accepts one that made all its replicas, if every one of them lasted until it expired.
@@ -216,3 +216,12 @@ The drives of `test_disks.py` never were in `TMPDIR`, but beside the program, so
 **The fault test on separate machines** was judged only from [its account](six-hundred-machines.md#the-fault-test). Its limits, seed and load for each host are unchanged, and both runs stay recorded as failed.
 A host that drops every packet and loses power looks to the others like one that is destroyed. The late faults left less time to recover in one run, and cut for longer in the other.
 But **the takeover was smaller:** a thirteenth of the shards, and not a third. So a pass of this form would not have cleared the failure on 192.
+
+The same reader checked those up to `f517463`.
+
+| Change | Is the new one as strict? |
+| --- | --- |
+| Only another node vouches for a drain's drop (`5327e83`) | Stricter |
+| A simulator that crashes fails a run of planted bugs (`296975f`) | Yes. That ends the objection above |
+| The tests of drains, quotas and twin disks (`32904a0`, `9790230`, `01a9471`) | They are only added |
+| `test-disks` is taken out, and each stage's temporary folder is freed (`5e5ce67`, `6536cd0`) | Yes: its tests run in other stages. But on a large machine, a ledger in `TMPDIR` is now never on a real disk |
