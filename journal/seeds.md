@@ -41,7 +41,8 @@ These fail the checks, which were left as they are. The seeds are those of `1cd2
 
 - **10102037: a removed version came back.** Only one node had the tombstone's mark. It lost power, the ledger was wiped, and an old holder returned. By the run's narration this is
   [a case that cannot be won](nodes-are-the-truth.md#what-cannot-be-won), but the checks cannot yet tell it from a bug.
-- **110218: a needless repair.** A node shed its spare, and 6 s later it and the keeper were both drained, while the owner changed. The cause was not found.
+- **110218: a needless repair.** The keeper's drain was cancelled while its copy was on the way, so the replica set grew from one to two, as a print confirmed.
+  A second drain then moved that replica again. The check counts only a replica's first drain. This seed and the one above pass at `01a94718`, but only because they mean other runs there.
 
 - **40000197 at `d751cb55`: a put failed after every fault was over.** Its commit took over 50 ms, so the owner asked both holders again, and other puts had evicted both replicas meanwhile.
   The version had been readable, so the writer may not start again. We first blamed a handover that waits only 250 ms for changes, but 96 runs of real processes never cut one off.
@@ -72,3 +73,70 @@ Both are in `tests/planted/bugs.py`, and were run on seeds 1 to 750 with the men
 | The other holders are not told of an eviction | 7 |
 
 Nothing was planted against the other two exceptions. Their seeds had been reshuffled by the time that they were built, so they were not seen to turn those very runs either.
+
+## Four excuses, narrowed
+
+[A reviewer](changed-tests-again.md#the-last-changes) found the first three wider than their reasons. No bug was planted against any of the four.
+
+| Excuse | Holds now only if |
+| --- | --- |
+| A restart with kept memory loses what a failed drive held | The copy's own drive is stalled, failed a write while it was being closed, or failed to write the summary that lists this copy |
+| A copy from a disk counts as damaged | Its version was damaged, and the bytes on that medium really differ from the put's |
+| An owner that is cut off has not learned of an eviction | The obstacle lies from the node to the owner, and the owner has read nothing that the node wrote since |
+| A drain drops a replica on another holder's word | That holder is another node |
+
+## The long run
+
+It found two bugs that are fixed: [a drain dropped a last replica](bugs/drain-vouched-for-itself.md), and [a repair was refused for ever](bugs/repair-that-nearly-fits.md).
+The aim was 150,000 ordinary seeds and 37,500 hard ones on the last commit. **Only 60% of them fitted** into 25 minutes on 20 shared cores. Each cell has a first seed, and a count in brackets.
+
+| Commit | Ordinary | Hard | Drives | Bad disks | Managed | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cf6c2b8` | 1000000 (2,400) | 11000000 (400) | 21000000 (48) | 26000000 (48) | 41000000 (160) | 0 |
+| The same, with three excuses narrowed | 1100000 (1,600) | 11100000 (400) | 21100000 (120), 20200000 (1,500) | 26100000 (120), 25200000 (1,500) | 41100000 (120) | 1101030, 1101408, 11100203 |
+| `fa680c47` | 1200000 (8,000) | 11200000 (1,800) | 21200000 (720) | 26200000 (720) | 41200000 (1,080) | 26200205 |
+| `5327e835` | 2000000 (3,200) | 12000000 (600) | 22000000 (180) | 27000000 (180) | 42000000 (240) | 0 |
+| `01a94718` | 3000000 (80,000), 4000000 (10,400) | 13000000 (19,500), 14000000 (2,600) | 23000000 (5,850), 24000000 (780) | 28000000 (5,850), 29000000 (780) | 43000000 (7,800), 44000000 (1,040) | 17 of 134,600 |
+| Processor time for one seed there | 0.09 s | 0.12 s | 0.16 s | 0.16 s | 0.13 s | |
+
+### What failed at 01a94718
+
+All are open, and no check was changed for them. Seeds 1966, 10000367 and 11100203 were run besides those above. None gave wrong bytes.
+
+| Seeds | The check says | Cause |
+| --- | --- | --- |
+| 23002093 | A removed version is still held | By the narration, [a case that cannot be won](nodes-are-the-truth.md#what-cannot-be-won): one of two nodes was dead and the other away, and the ledger was wiped |
+| 43005421 | An object expired 81 ms early | **Not found.** A meta server had just returned from a cut of 13 s |
+| 43000759, 43004684 | A listing lacks an object | Confirmed by prints. `Drive::Post` keeps no order, so two labels of one instant were written in reverse. `AwaitLast` then waited its whole 10 s for the later one, and the silent node's objects became misses |
+| 28003419 | A false miss | Probably the check's fault. The only holder had been told to stop 5 ms earlier, and was closing its disks |
+| 11100203 | The pool does not serve | Confirmed by prints at `cf6c2b8`. An early view had one member, which died for good with a meta server, so only the outage limit or a `forget` can close it |
+| 43003516, 10000367 | The same | Not confirmed. They look like the same wait, the second on a view without names after a wipe |
+| 23002238 | The same | The known issue in which empty nodes begin a new pool in a wiped ledger |
+| 3078655 | The same | **Not found.** The ledger was wiped several times in 8 s |
+| 13001185 | A needless repair | A copy was marked as failed during its put, and kept that mark once it was held. Its shedding 14 s later was taken for a loss |
+| 13005098 | The same | A put replaced a holder that died. The newcomer shed its replica before the dead one's grace was over, and so before it had joined the set |
+| 1966, 13008955 | The same | A holder returned, a takeover followed within 3 s, and the new owner copied before it had that node's inventory |
+| 13005733 | The same | A flapping holder rejoined the set and fell silent again. The check probably counts that as one loss |
+| 23002814 | The same | After a restart with kept memory and a takeover, the set again named a holder that had shed. It probably came from the disk's summary |
+| 3077322, 4006655, 13012732, 14001462 | The same | **Not looked into.** The narrower excuse for an owner that is cut off may have a part |
+
+### The planted bugs
+
+`plant.py` ran every story in one process for each bug, which would now take half a day. It now plants bugs side by side, and stops each at its first failure: 30 minutes on a share of 8 to 20 cores.
+So it no longer says how many seeds catch a bug. Three bugs had ceased to compile, and were mended.
+
+At `5327e835` the tests passed with no bug, and **caught 118 of 123**: 90 by a story, 23 by a seed and 5 by a unit test. So `make test-planted` fails. These were missed:
+
+- A read that goes on receiving after its call has ended.
+- A repair for an earlier owner that goes on after the node's inventory.
+- An answer about an old entry is given to a new one of the same version.
+- Other servers name a node by its address alone.
+- A replica set names a holder's next run.
+
+At `01a94718` the first four also passed 270 hard seeds, 300 managed ones, and ordinary ones from 751 until 1966, which fails without them. Each needs a story, unless another rule now covers the line that it breaks.
+
+### Fuzzing
+
+Kept memory, the ledger's cells and the parsers of settings got targets. `scripts/fuzz.sh` ran all fifteen on the libraries of `cf6c2b8`, and not again on later ones.
+Thirteen had a million inputs each, `kept_memory_fuzz` 530,000 and `tenant_fuzz` 9,000. There was [one failure](bugs/name-ends-in-half-a-character.md), and its target had its million after the fix.
+No target gives a running meta server a log that has sound checksums and makes no sense.
