@@ -89,6 +89,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Measuring | |
 | --- | --- |
 | [baseline.md](baseline.md) | What later versions are compared with |
+| [final-figures.md](final-figures.md) | Every run behind the figures of 0.2.0, with those that failed |
+| [earlier-performance.md](earlier-performance.md), [earlier-scaling.md](earlier-scaling.md) | The figures that the manual gave before those runs |
 | [round-figures-06aa7d1.md](round-figures-06aa7d1.md) | `kestrel` and `many` in turns with `8291244`, `upgrade`, and a large run that did not finish |
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |

@@ -29,7 +29,7 @@ make -C ../baseline && ../baseline/build/bin/rangewell-bench full --against floo
 ## On capped links
 
 `kestrel` for 60 s, in turns with commit `08cf754`, on 32 AMD EPYC cores. Each cell has all three runs.
-[docs/performance.md](../docs/performance.md) has the other fields and the machine's noise.
+[earlier-performance.md](earlier-performance.md) has the other fields and the machine's noise.
 
 | | Baseline | `08cf754` |
 | --- | --- | --- |

@@ -47,3 +47,5 @@ These remain:
 - The walk itself. Ordering a node's replicas by shard would end it.
 - A server that returns takes its shards one or two at a time, and each step starts another walk. That is probably why its return hurts puts for longer than its death.
 - The p99 is 20 ms with no fault, at a median of 0.3. By reading, a status request holds a meta server's thread for up to 20 ms while it counts its objects, and the benchmark makes four a second.
+
+The results are `metadata-on-shared-cores.jsonl`, `many-3047b23.txt` and `many-keys.jsonl`, in `bench/results/`.

@@ -6,7 +6,7 @@ took 0.60 CPU-s/GB where the floor took 0.36, and its median put took 96 ms wher
 **The choice.** A large put sends each replica from a thread of its own, and a node wakes once for each step of a fast upload
 instead of for each packet. A put of 126 MB on an idle pool went from 73 ms to 33. A put still copies its bytes into the
 socket, though the floor does not. **That is the largest known reason why the targets for processor time are missed:**
-[docs/performance.md](../docs/performance.md#at-real-size) has them all.
+[docs/performance.md](earlier-performance.md#at-real-size) has them all.
 
 ## The floor
 

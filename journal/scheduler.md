@@ -39,7 +39,7 @@ deeper shortage (`starved --scale 0.5`, at `06588ef`) it had 1,345 late calls to
 
 On 32 quiet cores, with three seeds, the gain was smaller: 49.8 to 53.4 ms against 53.8 to 59.3, on 60 hosts at 200 reads/s each. At the usual load the p99
 was 5% longer than before and the median put 27% longer, and `storm` served 6% fewer reads
-([docs/performance.md](../docs/performance.md#distance-sick-nodes-and-shortage)). Those runs include the round's other changes.
+([docs/performance.md](earlier-performance.md#distance-sick-nodes-and-shortage)). Those runs include the round's other changes.
 
 ## What we tried on the way
 

@@ -100,3 +100,5 @@ A node of 62 GiB once read a quarter slower than one of 2 GiB. Reading the old m
 `bench/scaling/large_node.py` now takes both orders, and reports the share of huge pages. `bench/scaling/memory_speed.py 62` times the machine's own memory, a GiB at a time.
 The one run that was tried was stopped after 90 s, before any read was timed, since a fresh virtual machine fills memory slowly. It showed only that, with slabs, 99.9% of the
 large node is in huge pages, and 99.2% of the small one. The probe did not finish in its 45 s either. Allow each five minutes.
+
+The results of `local` are `bench/results/local-9c687fb.json` and `bench/results/local-5601e39.json`.
