@@ -86,7 +86,7 @@ and did not remove it. The mistake was to tune on short runs, and to make the lo
 
 The long runs are already bad in their *first* second, where a short run has 25 ms, and then improve until the kill. So the cause is not the length itself. Two
 guesses, neither tested: the generator holds a workload four times as large, and the same seed makes other objects hot. Past the limit the puts give way first, which
-may be a third loop. [docs/scaling.md](../docs/scaling.md#the-whole-fleet-on-32-cores) has the figures.
+may be a third loop. [earlier-scaling.md](earlier-scaling.md#the-whole-fleet-on-32-cores) has the figures.
 
 ## Why the long runs differed
 

@@ -4,7 +4,7 @@ Every other figure comes from one machine, with network namespaces for hosts. We
 whether a crowd survives the death of its relays, whether a host sustains the same rate in a large pool as in a small one
 (aim: within 10%), and whether the promises hold when machines are lost. The first attempt answered yes, no, and not shown.
 [The second](#the-second-attempt) narrowed the fall in the rate without removing it, and passed the checker, on 96 machines
-and not the 192 planned. Its main tables are in [docs/scaling.md](../docs/scaling.md#on-separate-machines).
+and not the 192 planned. Its main tables are in [earlier-scaling.md](earlier-scaling.md#on-separate-machines).
 
 ## The first attempt
 
