@@ -172,7 +172,7 @@ These are the changes to `tests/audit` from `e734e1f` to `cf6c2b8`, read by a mo
 
 Each tightened rule of the checker has a doctored record in `selftest.py` that it must refuse. All 158 records of [the next run](../tests/audit/results/cf6c2b8.md) were judged both ways, and the old checks had hidden nothing in them.
 
-That model then made two allowances of its own. Another read the first, and found it sound. **No check of the second is recorded.**
+That model then made two allowances of its own. Another read both, and found them sound. The second covers only a miss during a move, of a version that is served again before that move has ended.
 
 - **A put that expired unseen.** A put with a timeout of 5 ms and a `ttl` of 10 ms replaced the object of a holder that had been silent for 12 s. Both its nodes logged it as published, and then as expired.
   The promises allow that, but the check took a put to have had effect only if some call had seen it. It now also accepts one that made all its replicas, if every one of them lasted until it expired.
