@@ -139,4 +139,16 @@ To find the engines' failure, we ran their tests three times: on a busy machine,
 In the third a test failed, though not for the stalls. Other work had left 4.8 GB to be written, a sync took over 15 s, and every SQLite ledger on the machine stopped.
 In CI those tests began just after 7 GB of engines had been installed, so that is our best guess at its failure. Its temporary folders are now in memory. We also added a stage that repeated the tests of disks on the real disk, and took it out again: their drives lie beside the program, and so were always there.
 
-The first run in four rounds, of `0f8670ea`, is in [the outcome](outcome.md).
+## What the rounds take
+
+Both runs passed. **The aim of 20 minutes is missed.**
+
+| Round | `0f8670ea` | `827cf136` |
+| --- | --- | --- |
+| Builds | 4:42, in a new clone with part of it cached | 1:10, already built |
+| Real processes under the sanitizers | 7:21 | 6:41 |
+| `make test` and the engines | 10:09 | 10:09 |
+| The simulator and clang-tidy | 16:29, beside other work | 10:20 |
+| In all | 38:41 | 28:20 |
+
+The largest single cost is the simulator under TSan, at about 140 core-minutes.
