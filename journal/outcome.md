@@ -41,6 +41,7 @@ The figures come from `cf6c2b8b`, `0f8670ea` and `f5174630`, and not from one fi
 | [CI](ci.md#what-the-rounds-take) | 20 minutes | See there | **missed** |
 
 Three things that were asked for are not in the product. Puts are [not forwarded](put-paths.md) by the writer's node, and do not use the transports' seam. There are still two HTTP clients and two resolvers. `bench/` still starts pools in several ways.
+The disks were never compared with Mooncake's SSD offload.
 
 ## The last checks
 
