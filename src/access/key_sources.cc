@@ -29,13 +29,13 @@ Result<T> Load(const TextOrFile& source, std::string_view what) {
 }
 
 // Contents, not times: a mounted secret changes by having a link above it swapped.
-std::vector<std::string> ContentsOfFiles(const KeySources& sources) {
-  std::vector<std::string> contents;
+std::map<std::string, std::string> ContentsOfFiles(const KeySources& sources) {
+  std::map<std::string, std::string> contents;
   for (const std::string& path : {sources.token.file, sources.secrets.file, sources.tls.authority,
                                   sources.tls.certificate, sources.tls.key}) {
     if (path.empty()) continue;
     const Result<std::string> text = ReadTextFile(path);
-    contents.push_back(text.ok() ? *text : "");
+    contents[path] = text.ok() ? *text : "";
   }
   return contents;
 }
@@ -50,13 +50,13 @@ struct KeyWatcher::Shared {
 };
 
 void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
-                       std::vector<std::string> seen, bool certified, Credentials& credentials) {
+                       std::map<std::string, std::string> seen, bool certified, Credentials& credentials) {
   Status refusal;  // Time alone may end it, so the files are then tried again though they have not changed.
   std::unique_lock lock(shared->mutex);
   while (!shared->changed.wait_for(lock, kLookEvery, [&] { return shared->stopped; })) {
     shared->reading = true;
     lock.unlock();
-    std::vector<std::string> contents = ContentsOfFiles(sources);
+    std::map<std::string, std::string> contents = ContentsOfFiles(sources);
     std::optional<io::ForkGuard> guard;  // Before the lock, since whoever stops this thread may hold one.
     const bool changed = std::exchange(seen, contents) != contents;
     if (changed || !refusal.ok()) guard.emplace();
@@ -80,6 +80,8 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     }
     const Status status = keys.ok() ? tls.status() : keys.status();
     Keys next = keys.ok() ? std::move(*keys) : *credentials.keys();
+    // A slip on another line must not keep a token valid.
+    if (!keys.ok() && next.secrets) next.secrets->AddRevocationsOf(contents[sources.secrets.file]);
     next.tls = tls.ok() ? tls->tls : credentials.keys()->tls;
     const bool news = changed || refusal.ok();
     if (news) credentials.Replace(std::move(next));
@@ -124,7 +126,7 @@ Result<Keys> LoadKeys(const KeySources& sources) {
 }
 
 Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
-  std::vector<std::string> seen = ContentsOfFiles(sources);
+  std::map<std::string, std::string> seen = ContentsOfFiles(sources);
   const io::ForkGuard guard;  // Only now, so that a file which blocks holds up no fork.
   Result<Keys> keys = LoadKeys(sources);
   if (!keys.ok()) return keys.status();

@@ -1,6 +1,7 @@
 // Reads a process's keys from its files, and again whenever they change.
 #pragma once
 
+#include <map>
 #include <string>
 #include <thread>
 #include <vector>
@@ -44,7 +45,7 @@ class KeyWatcher {
 
   KeyWatcher() = default;
   static void Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
-                    std::vector<std::string> seen, bool certified, Credentials& credentials);
+                    std::map<std::string, std::string> seen, bool certified, Credentials& credentials);
 
   std::shared_ptr<Credentials> credentials_;
   std::shared_ptr<Shared> shared_;

@@ -1,6 +1,7 @@
 #include "access/secrets.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -16,30 +17,61 @@ constexpr size_t kMinSecretBytes = 32;
 
 std::string IdOf(std::string_view secret) { return absl::BytesToHexString(Mac(secret, "id").substr(0, 4)); }
 
+// What a line that begins with the word `revoke` lists, whether those are names or not.
+std::optional<std::vector<std::string>> Revocations(const std::string& line) {
+  const std::string word = "revoke";
+  if (!absl::StartsWithIgnoreCase(line, word) || IsName(line.substr(word.size(), 1))) return {};
+  const std::string list = line.substr(word.size(), line.find('#') - word.size());
+  std::vector<std::string> names;
+  for (const auto item : absl::StrSplit(list, absl::ByAnyChar(" \t,;:="))) {
+    const std::string name = Unwrapped(std::string(item));
+    if (name.empty()) continue;
+    const Result<Token> token = Token::Parse(name);
+    names.push_back(token.ok() ? Claims::Parse(token->claims)->name : name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Result<Secrets> Secrets::Parse(std::string_view text) {
   Secrets parsed;
   const std::vector<std::string> lines = LinesOf(std::string(text));
-  for (size_t line = 0; line < lines.size(); ++line) {
-    std::vector<std::string> words =
-        absl::StrSplit(Unwrapped(lines[line]), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+  for (size_t number = 1; number <= lines.size(); ++number) {
+    const std::string line = Unwrapped(lines[number - 1]);
+    if (const auto names = Revocations(line)) {
+      if (!names->empty() && std::ranges::all_of(*names, IsName)) continue;
+      return Status(Code::kInvalid, fmt::format("line {} must give only the names of tokens after `revoke`, "
+                                                "and any remark after a #",
+                                                number));
+    }
+    std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
     std::ranges::transform(words, words.begin(), Unwrapped);
-    if (words.empty() || words[0].starts_with('#')) continue;
-    if (words.size() == 2 && words[0] == "revoke") {
-      parsed.revoked_.insert(words[1]);
-    } else if (words.size() == 1 && words[0].size() >= kMinSecretBytes && !Token::Parse(words[0]).ok()) {
-      parsed.secrets_.push_back({IdOf(words[0]), words[0]});
-    } else {
+    words.erase(std::ranges::find_if(words, [](const auto& word) { return word.starts_with('#'); }),
+                words.end());
+    if (words.empty()) continue;
+    if (words.size() > 1 || words[0].size() < kMinSecretBytes || Token::Parse(words[0]).ok()) {
       return Status(Code::kInvalid,
                     fmt::format("line {} is neither `revoke NAME` nor a secret of at least {} "
                                 "characters; `rangewell secret` makes one",
-                                line + 1, kMinSecretBytes));
+                                number, kMinSecretBytes));
     }
+    parsed.secrets_.push_back({IdOf(words[0]), words[0]});
   }
   if (parsed.secrets_.empty())
     return Status(Code::kInvalid, "it holds no secret; `rangewell secret` makes one");
+  parsed.AddRevocationsOf(text);
+  for (const Secret& secret : parsed.secrets_) {
+    if (parsed.revoked_.contains(secret.text))
+      return Status(Code::kInvalid, "`revoke` names a secret; to end a secret's tokens, delete its line");
+  }
   return parsed;
+}
+
+void Secrets::AddRevocationsOf(std::string_view text) {
+  for (const std::string& line : LinesOf(std::string(text))) {
+    if (const auto names = Revocations(Unwrapped(line))) revoked_.insert(names->begin(), names->end());
+  }
 }
 
 Result<Token> Secrets::Issue(std::string name, Right right, std::vector<std::string> name_spaces) const {

@@ -12,10 +12,13 @@ namespace rangewell::access {
 
 class Secrets {
  public:
-  // Each line is a secret, or `revoke NAME`, or a comment after '#'. The first secret issues tokens, and
+  // Each line is a secret or `revoke NAME...`, and a comment follows '#'. The first secret issues tokens, and
   // those of every secret are accepted, which is what lets one be replaced. An error never quotes `text`.
   static Result<Secrets> Parse(std::string_view text);
   static std::string NewSecret() { return RandomHex(32); }
+
+  // Takes the revocations of a `text` that may be unusable in every other way.
+  void AddRevocationsOf(std::string_view text);
 
   Result<Token> Issue(std::string name, Right right, std::vector<std::string> name_spaces) const;
   Token IssueForServer() const;

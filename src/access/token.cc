@@ -20,16 +20,16 @@ namespace {
 constexpr std::string_view kFormat = "rw1";
 constexpr size_t kMaxNameBytes = 64;
 
+Status NotAToken() { return {Code::kInvalid, "that is not a token; `rangewell token` makes one"}; }
+
+}  // namespace
+
 // Names appear in logs, and come from peers who have proved nothing yet.
 bool IsName(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, [](char c) {
     return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
   });
 }
-
-Status NotAToken() { return {Code::kInvalid, "that is not a token; `rangewell token` makes one"}; }
-
-}  // namespace
 
 std::string Mac(std::string_view key, std::string_view text) {
   std::string mac(kMacBytes, '\0');

@@ -17,6 +17,9 @@ namespace rangewell::access {
 inline constexpr size_t kMaxClaimsBytes = 3072;
 inline constexpr size_t kMacBytes = 32;
 
+// Whether a token may be called that.
+bool IsName(std::string_view name);
+
 // HMAC-SHA256, and a comparison whose time does not depend on where the bytes differ.
 std::string Mac(std::string_view key, std::string_view text);
 bool SameMac(std::string_view a, std::string_view b);
