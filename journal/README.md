@@ -172,6 +172,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [deaf-owner-keeps-its-shards.md](bugs/deaf-owner-keeps-its-shards.md): An owner that misses one node can still keep its shards
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
+- [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
@@ -194,6 +195,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
 - [first-server-back-changed-the-pool.md](bugs/first-server-back-changed-the-pool.md): A mistaken `--replicas` won if its server was the first back
 - [first-tls-call-to-etcd-hung.md](bugs/first-tls-call-to-etcd-hung.md): With TLS, a new connection to etcd could hang until its timeout
+- [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
@@ -347,6 +349,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
+- [up-and-token-overwrote-keys.md](bugs/up-and-token-overwrote-keys.md): `up` overwrote a key and a token, and `token -o` the pool's secret
+- [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/json.h"
+#include "launch/private_file.h"
 
 namespace rangewell::cli {
 
@@ -25,7 +26,12 @@ void from_json(const nlohmann::json& json, Cluster& cluster) {
 }
 
 Result<fs::path> PoolFolder(const std::string& dir) {
-  if (!dir.empty()) return fs::absolute(dir).lexically_normal();
+  if (!dir.empty()) {
+    std::error_code error;
+    const fs::path folder = fs::weakly_canonical(fs::absolute(dir), error);
+    if (error) return Status(Code::kInvalid, fmt::format("cannot use {}: {}", dir, error.message()));
+    return folder;
+  }
   // python/rangewell/_pool.py looks here too.
   const char* temporary = std::getenv("TMPDIR");
   const fs::path folder = fs::absolute(temporary != nullptr && *temporary != '\0' ? temporary : "/tmp") /
@@ -54,12 +60,12 @@ Result<Cluster> ReadCluster(const fs::path& folder) {
 }
 
 Status WriteCluster(const fs::path& folder, const Cluster& cluster) {
-  const fs::path draft = ClusterFile(folder) += ".new";
-  if (!(std::ofstream(draft) << JsonText(cluster) << '\n' << std::flush)) {
-    return {Code::kUnavailable, "cannot write " + draft.string()};
-  }
-  fs::rename(draft, ClusterFile(folder));
-  return {};
+  const Status status = launch::WritePrivateFile(ClusterFile(folder), JsonText(cluster) + "\n");
+  // Other users find an insecure pool's address here.
+  if (status.ok())
+    fs::permissions(ClusterFile(folder), fs::perms::group_read | fs::perms::others_read,
+                    fs::perm_options::add);
+  return status;
 }
 
 }  // namespace rangewell::cli

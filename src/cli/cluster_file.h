@@ -26,7 +26,8 @@ struct Cluster {
   Member custodian;  // Of all the nodes. It has no port.
 };
 
-// `dir` as an absolute path, or if it is empty the default folder, which must be this user's own.
+// `dir` as an absolute path without links, or if it is empty the default folder, which must be this user's
+// own.
 Result<std::filesystem::path> PoolFolder(const std::string& dir);
 
 std::filesystem::path ClusterFile(const std::filesystem::path& folder);

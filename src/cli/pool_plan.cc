@@ -130,4 +130,48 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
   return plan;
 }
 
+UpOptions OptionsOf(const Cluster& cluster) {
+  UpOptions options{.nodes = 0, .metas = 0};
+  launch::Argv words;
+  for (const Member& member : cluster.processes) {
+    if (IsEtcd(member)) {
+      options.ledger = "etcd";
+      continue;
+    }
+    ++(member.name.starts_with("node:") ? options.nodes : options.metas);
+    std::ranges::copy(member.argv, std::back_inserter(words));
+  }
+  const auto has = [&](std::string_view flag) { return std::ranges::count(words, flag) > 0; };
+  const auto number = [&](std::string_view flag) -> uint64_t {
+    const auto at = std::ranges::find(words, flag);
+    return words.end() - at > 1 ? std::strtoull(at[1].c_str(), nullptr, 10) : 0;
+  };
+  options.memory = number("--memory");
+  options.overcommit = has("--overcommit");
+  options.replicas = static_cast<uint32_t>(number("--replicas"));
+  options.shedding = !has("--shedding");
+  options.secure = has("--secret-file");
+  options.insecure = has("--insecure");
+  options.share_memory = has("--share-memory");
+  options.disk_size = number("--disk-size");
+  options.tls = has("--tls-ca");
+  return options;
+}
+
+std::string UpFlags(const UpOptions& options) {
+  std::string flags =
+      fmt::format("--nodes {} --metas {} --memory {} --replicas {} --ledger {}", options.nodes, options.metas,
+                  options.memory, options.replicas, options.ledger);
+  if (options.disk_size > 0) flags += fmt::format(" --disk-size {}", options.disk_size);
+  for (const auto& [flag, given] : {std::pair(" --shedding off", !options.shedding),
+                                    {" --overcommit", options.overcommit},
+                                    {" --secure", options.secure},
+                                    {" --insecure", options.insecure},
+                                    {" --share-memory", options.share_memory},
+                                    {" --tls", options.tls}}) {
+    if (given) flags += flag;
+  }
+  return flags;
+}
+
 }  // namespace rangewell::cli

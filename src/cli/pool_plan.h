@@ -28,4 +28,9 @@ inline bool IsEtcd(const Member& member) { return member.name.starts_with("etcd:
 Result<PoolPlan> PlanPool(const UpOptions& options, const std::filesystem::path& folder,
                           const launch::PoolKeys& keys, launch::PortReservations& ports);
 
+// The options from which `cluster` was planned, apart from `dir` and `detach`.
+UpOptions OptionsOf(const Cluster& cluster);
+// Those options as they are typed.
+std::string UpFlags(const UpOptions& options);
+
 }  // namespace rangewell::cli

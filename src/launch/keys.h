@@ -16,8 +16,8 @@ struct PoolKeys {
   std::string token;  // An administrator's.
   io::TlsFiles tls;
 
-  // There is a secret if the token is to open a `name_space`, and TLS if there are hosts. A secret or an
-  // authority that is there already is kept, since others may rely on it.
+  // There is a secret if the token is to open a `name_space`, and TLS if there are hosts. No file that is
+  // there already is changed, since others may rely on it.
   static Result<PoolKeys> Write(const std::filesystem::path& folder, const std::string& name_space,
                                 const std::vector<std::string>& tls_hosts);
 

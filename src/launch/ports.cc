@@ -52,6 +52,14 @@ PortReservations::~PortReservations() {
   for (const int fd : sockets_) close(fd);
 }
 
+Status PortReservations::ReserveExactly(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  const auto port = static_cast<uint16_t>(std::atoi(address.c_str() + colon + 1));
+  const Result<std::string> reserved = Reserve(address.substr(0, colon), port);
+  if (!reserved.ok()) return reserved.status();
+  return *reserved == address ? Status() : Status(Code::kUnavailable, address + " is in use");
+}
+
 Result<std::string> PortReservations::Reserve(const std::string& host, uint16_t preferred) {
   sockaddr_in address{.sin_family = AF_INET};
   if (inet_pton(AF_INET, host.c_str(), &address.sin_addr) != 1) {

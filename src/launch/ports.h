@@ -22,6 +22,8 @@ class PortReservations {
   // Returns "HOST:PORT", with `preferred` if that is free, and otherwise with some port below the kernel's
   // ephemeral range, which is then likely to be still free when a killed server restarts. `host` is IPv4.
   Result<std::string> Reserve(const std::string& host = "127.0.0.1", uint16_t preferred = 0);
+  // For a server that must have the "HOST:PORT" that it had before.
+  Status ReserveExactly(const std::string& address);
 
  private:
   std::vector<int> sockets_;

@@ -8,12 +8,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/time.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "cli/commands/init.h"
+#include "cli/pool_folder.h"
 #include "cli/pool_plan.h"
 #include "cli/remark.h"
 #include "cli/settings/memory_limit.h"
@@ -43,46 +45,6 @@ class FolderLock {
   int fd_;
 };
 
-// By command line, not by recorded pid: a process may have been restarted, and its old pid reused.
-std::vector<pid_t> Running(const Cluster& cluster, bool etcd) {
-  std::vector<launch::Argv> command_lines;
-  for (const Member& member : cluster.processes) {
-    if (IsEtcd(member) != etcd) continue;
-    command_lines.push_back(member.argv);
-    // A guard turns into the command that it was given.
-    const auto dashes = std::ranges::find(member.argv, "--");
-    if (dashes != member.argv.end()) command_lines.emplace_back(dashes + 1, member.argv.end());
-  }
-  return launch::FindProcesses(command_lines);
-}
-
-// Only those that `up` made. A folder stays if it holds anything else.
-void RemoveDisks(const fs::path& folder, const Cluster& cluster) {
-  for (const Member& member : cluster.processes) {
-    const fs::path disk = DiskFolder(folder, member);
-    if (std::ranges::count(member.argv, disk.string()) == 0) continue;
-    unlink((disk / "rangewell.disk").c_str());
-    rmdir(disk.c_str());
-  }
-}
-
-// The ledger goes too: what it names was in the nodes' memory. No other pool would believe the disks.
-Status Dismantle(const fs::path& folder, const Cluster& cluster) {
-  // First, so that the nodes stop for good.
-  Status custodian = launch::StopProcesses(launch::FindProcesses({cluster.custodian.argv}), /*grace=*/0s);
-  Status servers = launch::StopProcesses(Running(cluster, /*etcd=*/false));
-  // Asked politely, each etcd member would spend seconds handing over to others that are leaving too.
-  Status etcd = launch::StopProcesses(Running(cluster, /*etcd=*/true), /*grace=*/0s);
-  if (!custodian.ok()) return custodian;
-  if (!servers.ok()) return servers;
-  if (!etcd.ok()) return etcd;
-  RemoveDisks(folder, cluster);
-  fs::remove_all(LedgerFolder(folder));
-  fs::remove_all(LedgerTlsFolder(folder));
-  fs::remove(ClusterFile(folder));
-  return {};
-}
-
 // Owns the processes it starts, until Detach.
 class LocalPool {
  public:
@@ -90,35 +52,21 @@ class LocalPool {
 
   Status Start() {
     const FolderLock lock(folder_);
-    if (Status status = ClearFolder(); !status.ok()) return status;
+    const Result<Cluster> earlier = ReadCluster(folder_);
+    if (!earlier.ok() && earlier.status().code() != Code::kMiss) return earlier.status();
+    resumed_ = earlier.ok();
+    if (Status status = resumed_ ? CheckResumable(folder_, *earlier, options_) : CheckUnused(folder_);
+        !status.ok())
+      return status;
     const auto keys = launch::PoolKeys::Write(
         folder_, std::string(options_.secure ? access::kEveryNamespace : ""),
         options_.tls ? std::vector<std::string>{"127.0.0.1", "localhost"} : std::vector<std::string>{});
     if (!keys.ok()) return keys.status();
     keys_ = *keys;
-    auto plan = PlanPool(options_, folder_, keys_, ports_);
-    if (!plan.ok()) return plan.status();
-    cluster_ = plan->cluster;
-    absl::Cleanup on_failure = [this] {
-      children_.clear();
-      RemoveDisks(folder_, cluster_);
-    };
-
-    if (Status status = Launch("etcd:"); !status.ok()) return status;
-    const InitOptions init{.ledger = plan->ledger,
-                           .just_created = true,
-                           .timeout = Seconds(kStartLimit),
-                           .tls = plan->ledger_tls};
-    if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
-    if (Status status = Launch(cluster_.custodian); !status.ok()) return status;
-    if (Status status = Launch("meta:"); !status.ok()) return status;
-    if (Status status = Launch("node:"); !status.ok()) return status;
-    if (Status status = AwaitServing(); !status.ok()) return status;
-    if (Status status = WriteCluster(folder_, cluster_); !status.ok()) return status;
-    std::move(on_failure).Cancel();
-    return {};
+    return resumed_ ? Resume(*earlier) : Found();
   }
 
+  bool resumed() const { return resumed_; }
   const std::string& address() const { return cluster_.address; }
   const launch::PoolKeys& keys() const { return keys_; }
 
@@ -128,7 +76,8 @@ class LocalPool {
 
   // Returns after a stop signal, or after `rangewell down`.
   Status Watch() {
-    while (!stop_.WaitFor(100ms)) {
+    int signal = 0;
+    while ((signal = stop_.WaitFor(100ms)) == 0) {
       const FolderLock lock(folder_);
       if (!StillOurs()) return {};
       std::erase_if(children_, [](Child& child) {
@@ -138,7 +87,12 @@ class LocalPool {
       });
     }
     const FolderLock lock(folder_);
-    return StillOurs() ? Dismantle(folder_, cluster_) : Status();
+    if (!StillOurs()) return {};
+    // Only Ctrl-C is the user's own word. The other signals also come at a reboot, which disks outlive.
+    if (signal == SIGINT || options_.disk_size == 0) return Dismantle(folder_, cluster_);
+    Remark("The pool's disks stay in {}. The same `up` resumes it, and `down` deletes them\n",
+           folder_.string());
+    return StopPool(cluster_);
   }
 
  private:
@@ -152,18 +106,56 @@ class LocalPool {
     return recorded.ok() && recorded->address == cluster_.address;
   }
 
-  Status ClearFolder() {
-    const Result<Cluster> old = ReadCluster(folder_);
-    if (!old.ok() && old.status().code() != Code::kMiss) return old.status();
-    if (old.ok() && !(Running(*old, /*etcd=*/false).empty() && Running(*old, /*etcd=*/true).empty())) {
-      return {Code::kInvalid,
-              fmt::format("a pool is already running in {}; stop it with `rangewell down`, or "
-                          "choose another --dir",
-                          folder_.string())};
-    }
-    if (Status status = Dismantle(folder_, old.ok() ? *old : Cluster()); !status.ok()) return status;
+  Status Found() {
+    absl::Cleanup on_failure = [this] {
+      children_.clear();
+      DeleteFiles(folder_, cluster_);
+    };
     fs::create_directory(LedgerFolder(folder_));
+    auto plan = PlanPool(options_, folder_, keys_, ports_);
+    if (!plan.ok()) return plan.status();
+    cluster_ = plan->cluster;
+    if (Status status = Launch("etcd:"); !status.ok()) return status;
+    const InitOptions init{.ledger = plan->ledger,
+                           .just_created = true,
+                           .timeout = Seconds(kStartLimit),
+                           .tls = plan->ledger_tls};
+    if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
+    if (Status status = Launch(cluster_.custodian); !status.ok()) return status;
+    if (Status status = LaunchServers(); !status.ok()) return status;
+    std::move(on_failure).Cancel();
     return {};
+  }
+
+  Status Resume(const Cluster& earlier) {
+    cluster_ = earlier;
+    // A node that met another pool's meta server on one of these ports would give its disk to that pool.
+    for (Member& member : cluster_.processes) {
+      for (const std::string& address : std::set{member.listen, member.http}) {
+        if (Status status = ports_.ReserveExactly(address); !status.ok()) {
+          return {status.code(),
+                  fmt::format("cannot resume the pool in {}: {}. Free that port, or delete the "
+                              "pool with `rangewell down`",
+                              folder_.string(), status.message())};
+        }
+      }
+      member.argv.at(0) = launch::ThisProgram();
+    }
+    // One that has outlived its nodes may have their memory.
+    if (Member& custodian = cluster_.custodian;
+        !custodian.argv.empty() && launch::FindProcesses({custodian.argv}).empty()) {
+      custodian.argv[0] = launch::ThisProgram();
+      if (Status status = Launch(custodian); !status.ok()) return status;
+    }
+    if (Status status = Launch("etcd:"); !status.ok()) return status;
+    return LaunchServers();
+  }
+
+  Status LaunchServers() {
+    if (Status status = Launch("meta:"); !status.ok()) return status;
+    if (Status status = Launch("node:"); !status.ok()) return status;
+    if (Status status = AwaitServing(); !status.ok()) return status;
+    return WriteCluster(folder_, cluster_);
   }
 
   Status Launch(std::string_view role) {
@@ -175,7 +167,7 @@ class LocalPool {
   }
 
   Status Launch(Member& member) {
-    fs::remove(member.log);
+    if (!resumed_) fs::remove(member.log);
     auto process =
         launch::Process::Start(member.argv, {.log = member.log, .die_with_parent = !options_.detach});
     if (!process.ok()) return process.status();
@@ -225,6 +217,7 @@ class LocalPool {
   launch::PortReservations ports_;
   launch::PoolKeys keys_;
   Cluster cluster_;
+  bool resumed_ = false;
   std::vector<Child> children_;
 };
 
@@ -255,6 +248,7 @@ Status Up(const UpOptions& options) {
       "  cluster.json and the logs are in {}\n  Stop it with {}`{}`\n",
       pool.address(), options.nodes, FormatSize(options.memory), options.replicas, options.metas,
       options.ledger, folder->string(), options.detach ? "" : "Ctrl-C or ", down);
+  if (pool.resumed()) fmt::print("  This resumes the pool that was in that folder\n");
   if (options.secure)
     fmt::print("  Clients need a token: export RANGEWELL_TOKEN_FILE={}\n", pool.keys().token);
   if (options.tls) fmt::print("  Clients need TLS: export RANGEWELL_TLS_CA={}\n", pool.keys().tls.authority);
@@ -274,6 +268,7 @@ Status Down(const std::string& dir) {
     return {};
   }
   if (!cluster.ok()) return cluster.status();
+  if (Status status = CheckNoCopy(*folder, *cluster); !status.ok()) return status;
   const Status status = Dismantle(*folder, *cluster);
   if (status.ok()) fmt::print("Stopped the pool at {}\n", cluster->address);
   return status;
