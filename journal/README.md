@@ -36,6 +36,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [ledger.md](ledger.md) | etcd and SQLite behind two calls |
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
+| [identity.md](identity.md) | A node is what it says it is, and not where a server sees it |
 | [handovers.md](handovers.md) | Restarting a meta server without stalling puts |
 | [removing-after-a-takeover.md](removing-after-a-takeover.md) | From 11 s to milliseconds, by keeping in the ledger which nodes a lease can name |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
@@ -340,6 +341,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [transformers-example-followed-the-models-settings.md](bugs/transformers-example-followed-the-models-settings.md): The transformers example gave wrong tokens for some models' own settings
 - [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration
 - [transformers-example-needed-the-pool.md](bugs/transformers-example-needed-the-pool.md): The transformers example failed with the pool down
+- [kept-memory-of-a-stale-run.md](bugs/kept-memory-of-a-stale-run.md): A node that had missed nothing was made to drop its kept memory
+- [two-source-addresses.md](bugs/two-source-addresses.md): Removed objects were read again when two servers saw a node at different source addresses
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted

@@ -44,17 +44,24 @@ AddressChecks::Question& AddressChecks::Ask(NodeInfo& node) {
   if (question.channel) return question;
   node.checked = loop_.Now();
   const Incarnation asked = node.incarnation();
-  question.channel = std::make_unique<wire::Channel>(
+  question.channel =
+      Identify(node, asked, [this, &node, asked](bool answered) { Conclude(node, asked, answered); });
+  return question;
+}
+
+std::unique_ptr<wire::Channel> AddressChecks::Identify(const NodeInfo& node, Incarnation run,
+                                                       const std::function<void(bool)>& done) {
+  auto channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, credentials_, node.address()),
-      [this, &node, asked](wire::Message& answer) {
-        Conclude(node, asked, std::ranges::count(answer.response().incarnations(), asked) > 0);
+      [done, run](wire::Message& answer) {
+        done(std::ranges::count(answer.response().incarnations(), run) > 0);
       },
-      [this, &node, asked](const std::string&) { Conclude(node, asked, false); });
-  question.channel->LimitSilence(kSilenceLimit);
+      [done](const std::string&) { done(false); });
+  channel->LimitSilence(kSilenceLimit);
   wire::Message identify;
   identify.mutable_identify();
-  question.channel->Send(identify);
-  return question;
+  channel->Send(identify);
+  return channel;
 }
 
 void AddressChecks::Conclude(NodeInfo& node, Incarnation asked, bool answered) {

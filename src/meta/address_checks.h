@@ -27,6 +27,10 @@ class AddressChecks {
   // whether `needed` of them have answered.
   void CheckOthers(const std::string& leaver, size_t needed, std::function<void(bool)> done);
 
+  // Asks whether that run answers at the node's address. `done` must destroy the result.
+  std::unique_ptr<wire::Channel> Identify(const NodeInfo& node, Incarnation run,
+                                          const std::function<void(bool answered)>& done);
+
  private:
   struct Question {
     std::unique_ptr<wire::Channel> channel;

@@ -109,16 +109,11 @@ wire::NodeName NodeInfo::Name() const {
 
 NodeInfo* Roster::Enrol(const wire::NodeName& name) {
   const std::string& address = name.address();
-  NodeInfo* earlier_run = nullptr;
   if (const auto known = by_address_.find(address); known != by_address_.end()) {
     for (NodeId id : known->second) {
-      if (nodes_[id].heartbeat.seat() != name.seat()) continue;
-      if (nodes_[id].incarnation() == name.incarnation()) return &nodes_[id];
-      // A clone of a running machine has its seat too, but not its host.
-      if (nodes_[id].host == name.host()) earlier_run = &nodes_[id];
+      if (nodes_[id].heartbeat.seat() == name.seat()) return &nodes_[id];
     }
   }
-  if (earlier_run != nullptr) return earlier_run;
   if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
 
   NodeInfo& node = nodes_.emplace_back();

@@ -13,6 +13,9 @@
 
 namespace rangewell::meta {
 
+// A node is the address and the seat that it states, so every server tells nodes apart in the same way.
+// Nothing that a server observes, such as the host that a stream comes from, may have a part in that.
+//
 // A process that restarts in its seat is the same node with an empty inventory. Any other that advertises the
 // same address is another node, since the first may still be running, with its copies.
 using NodeId = uint32_t;

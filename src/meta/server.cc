@@ -86,7 +86,7 @@ void Server::CountReception() {
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
-  // A connection that has been reset has no host. Its heartbeat would make one node look like two.
+  // A connection that has been reset has no host, and what it still has to say is stale.
   std::string host = stream->socket().peer_host();
   if (peers_.size() >= kMaxPeers || host.empty()) return;
   uint64_t peer = ++last_peer_;
@@ -390,6 +390,7 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   if (self.node == nullptr && !stranger && heartbeat.dialed() == address()) {
     NodeInfo* node = roster_.Enrol(heartbeat, self.host);
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
+    if (MayBeAClone(self, heartbeat, *node)) return SendHeartbeat(peer);
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
     membership_->set_nodes_up(node_peers_.size());
@@ -408,6 +409,23 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
     }
   }
   SendHeartbeat(peer);
+}
+
+// A node on a clone of a running machine has the original's seat, and would prove that one dead. So a new run
+// that comes from another host waits until it has answered at its address.
+bool Server::MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node) {
+  if (heartbeat.incarnation() == node.incarnation() || peer.host == node.host || peer.answered == true)
+    return false;
+  if (peer.question) return true;
+  peer.question = address_checks_.Identify(node, heartbeat.incarnation(), [&peer, &node](bool answered) {
+    if (!answered && !peer.answered.has_value()) {
+      spdlog::error("the node on {} does not answer at {}, and is kept out until it does", peer.host,
+                    node.address());
+    }
+    peer.answered = answered;
+    peer.question.reset();
+  });
+  return true;
 }
 
 void Server::HeartbeatSoon(NodeId node) {

@@ -49,15 +49,18 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    NodeInfo* node = nullptr;              // If this is a node's stream.
-    std::optional<int64_t> node_clock_ns;  // In its latest heartbeat, even if it is a stranger.
-    bool follows_map = false;              // It has asked for the map.
+    NodeInfo* node = nullptr;                 // If this is a node's stream.
+    std::optional<int64_t> node_clock_ns;     // In its latest heartbeat, even if it is a stranger.
+    bool follows_map = false;                 // It has asked for the map.
+    std::unique_ptr<wire::Channel> question;  // See MayBeAClone.
+    std::optional<bool> answered;
   };
 
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   bool IsListed(const NodeInfo& node) const;
+  bool MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node);
   void FollowMap();
   wire::Message MapMessage() const;
   wire::PoolMap PublicMap() const;

@@ -279,8 +279,27 @@ BUGS = [
     Bug(
         "a twin: any process under a node's address is taken for its restart",
         "src/meta/roster.cc",
-        "if (nodes_[id].heartbeat.seat() != name.seat()) continue;",
-        "return &nodes_[id];",
+        "if (nodes_[id].heartbeat.seat() == name.seat()) return",
+        "return",
+    ),
+    Bug(
+        "a twin: a restarted node is another one if a server sees it come from another host",
+        "src/meta/roster.cc",
+        "if (nodes_[id].heartbeat.seat() == name.seat()) return",
+        """if (nodes_[id].heartbeat.seat() == name.seat() &&
+          (nodes_[id].incarnation() == name.incarnation() || nodes_[id].host == name.host())) return""",
+    ),
+    Bug(
+        "a twin: a node on a clone of a running machine is taken for the original's restart",
+        "src/meta/server.cc",
+        "if (MayBeAClone(self, heartbeat, *node)) return SendHeartbeat(peer);",
+        "",
+    ),
+    Bug(
+        "a stale run: a node's earlier run stays in an older view, and then passes for its latest",
+        "src/meta/ownership/views.cc",
+        "!std::ranges::binary_search(leaving, run);",
+        "false;",
     ),
     Bug(
         "a twin: other servers name a node by its address alone",

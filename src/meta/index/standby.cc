@@ -113,6 +113,7 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   for (const wire::NodeName& name : changes.nodes()) {
     const NodeInfo* node = roster_.Enrol(name);
     if (node == nullptr) return false;
+    if (std::ranges::count(link.nodes, node->id) > 0) link.named_twice.insert(node->id);
     link.nodes.push_back(node->id);
   }
 
@@ -145,8 +146,11 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
 bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index& index) {
   const auto unnamed = [&](uint32_t node) { return node >= link.nodes.size(); };
   if (change.key().empty()) {
-    if (!unnamed(change.node())) index.SetKnown(link.nodes[change.node()], change.known());
-    return !unnamed(change.node());
+    if (unnamed(change.node())) return false;
+    // An owner that has two numbers for one node does not know all that it holds under either.
+    const NodeId node = link.nodes[change.node()];
+    index.SetKnown(node, change.known() && !link.named_twice.contains(node));
+    return true;
   }
   if (std::ranges::any_of(change.nodes(), unnamed) || std::ssize(change.states()) != change.nodes_size())
     return false;
@@ -163,7 +167,8 @@ bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index
   entry->copies.clear();
   for (int i = 0; i < change.nodes_size(); ++i) {
     const auto state = static_cast<Copy::State>(change.states()[i]);
-    entry->copies.push_back({link.nodes[change.nodes(i)], std::min(state, Copy::kAway)});
+    Copy& copy = entry->AddCopyOn(link.nodes[change.nodes(i)]);
+    copy.state = std::min({copy.state, state, Copy::kAway});
   }
   return true;
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "meta/index/index.h"
 #include "meta/ownership/membership.h"
@@ -47,6 +48,7 @@ class Standby {
     std::unique_ptr<wire::Caller> caller;
     std::unique_ptr<io::Timer> retry;
     std::vector<NodeId> nodes = {};  // By the owner's numbers for them.
+    std::set<NodeId> named_twice = {};
   };
 
   void Ask(uint64_t owner);

@@ -1,6 +1,7 @@
 #include "meta/ownership/views.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "meta/ownership/absences.h"
@@ -29,14 +30,32 @@ bool AllMembers(const LogState& log, const std::function<bool(NodeId)>& passes) 
   });
 }
 
-void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
+void RemoveRunsFromViews(LogState& log, NodeLists& lists,
+                         const std::function<bool(const NodeList::Member&)>& chosen) {
   for (wire::View& view : *log.head.mutable_views()) {
     NodeList::Members rest = log.Nodes(view.members());
-    const size_t count = std::erase_if(rest, [&](const auto& member) { return chosen(member.node); });
+    const size_t count = std::erase_if(rest, chosen);
     if (count == 0) continue;
     view.set_gone(static_cast<uint32_t>(view.gone() + count));
     view.set_members(log.Keep(lists.Make(std::move(rest))));
   }
+}
+
+void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
+  RemoveRunsFromViews(log, lists, [&](const NodeList::Member& member) { return chosen(member.node); });
+}
+
+// Whether the run is in an absence that leaves it tombstones, or in the last view that has its node.
+bool IsLatestRun(const LogState& log, NodeList::Member run) {
+  for (const auto& absence : log.head.absences()) {
+    if (!absence.forgotten() && std::ranges::binary_search(log.Nodes(absence.nodes()), run)) return true;
+  }
+  for (const wire::View& view : std::views::reverse(log.head.views())) {
+    const NodeList::Members& members = log.Nodes(view.members());
+    if (std::ranges::binary_search(members, run.node, {}, &NodeList::Member::node))
+      return std::ranges::binary_search(members, run);
+  }
+  return false;
 }
 
 }  // namespace
@@ -89,7 +108,8 @@ void Views::Changed() {
 bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
   // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
   if ((node.heartbeat.kept_replicas() > 0 || node.heartbeat.kept_disks()) && PlaceOf(node.id) != kStranger &&
-      places_[node.id].incarnation != node.incarnation())
+      places_[node.id].incarnation != node.incarnation() &&
+      !IsLatestRun(log_.draft(), {node.id, node.incarnation()}))
     return false;
   const wire::LogHead& head = log_.draft().head;
   const auto same_run = [&](const Listed& each) {
@@ -329,6 +349,11 @@ void Views::Retire(const wire::View& current) {
       closings_.erase(wire::TagOf(view));
       self_named_.erase(wire::TagOf(view));
       log.head.mutable_views()->DeleteSubrange(i, 1);
+      // Their earlier runs are dead, and in an older view would now pass for the latest.
+      RemoveRunsFromViews(log, services_.lists, [&](const NodeList::Member& run) {
+        return std::ranges::binary_search(leaving, run.node, {}, &NodeList::Member::node) &&
+               !std::ranges::binary_search(leaving, run);
+      });
       retired = true;
       continue;
     }

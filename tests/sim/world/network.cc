@@ -33,7 +33,10 @@ class Network::Listener final : public io::Listener {
 
 Result<std::unique_ptr<io::Listener>> Network::Listen(Process& process, const std::string& address,
                                                       size_t workers, io::Loop::AcceptCallback on_accept) {
-  Port& port = ports_[address];
+  constexpr std::string_view kWildcard = "0.0.0.0";
+  Port& port = ports_[address.starts_with(kWildcard)
+                          ? HostAddress(process.place().host) + address.substr(kWildcard.size())
+                          : address];
   if (port.on_accept) return Status(Code::kUnavailable, address + " is in use");
   port = {&process, std::make_shared<io::Loop::AcceptCallback>(std::move(on_accept)), workers};
   return std::unique_ptr<io::Listener>(std::make_unique<Listener>(port, address));

@@ -28,6 +28,8 @@ struct NetworkOptions {
   int zones = 1;                                   // Host h is in zone h mod zones.
   Duration zone_latency{};                         // Added one way, between hosts in different zones.
   double jitter = 0;  // Between hosts, each segment is later by up to this share of its latency.
+  // Each host has an address on each. Two hosts always use the same one, so peers see a host differently.
+  int networks = 1;
 };
 
 // What is wrong with the link of a host that is sick, but alive.

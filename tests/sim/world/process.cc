@@ -7,7 +7,9 @@ constexpr int64_t kMillion = 1'000'000;
 
 }  // namespace
 
-std::string HostAddress(int host) { return "10.0.0." + std::to_string(host + 1); }
+std::string HostAddress(int host, int network) {
+  return "10." + std::to_string(network) + ".0." + std::to_string(host + 1);
+}
 
 Process::Process(Scheduler& scheduler, Place place, int64_t drift_ppm)
     : scheduler_(scheduler),

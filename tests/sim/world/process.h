@@ -14,7 +14,7 @@ struct Place {
   int host = 0;
 };
 
-std::string HostAddress(int host);
+std::string HostAddress(int host, int network = 0);
 
 class Process {
  public:

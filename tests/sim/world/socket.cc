@@ -69,7 +69,11 @@ class Stream final : public io::SocketStream {
     waiter.callback = std::move(callback);
     socket_->WakeWaiters();
   }
-  std::string Host(Place place) const { return socket_->connected_ ? HostAddress(place.host) : ""; }
+  std::string Host(Place place) const {
+    if (!socket_->connected_) return "";
+    const int ends = socket_->place().host + socket_->peer_place_.host;
+    return HostAddress(place.host, ends % socket_->network_.options().networks);
+  }
 
   std::shared_ptr<Socket> socket_;
   bool discard_ = false;

@@ -1,0 +1,185 @@
+// Every server takes a node for the same one, whatever each has seen of it, and knows its latest run.
+#include "base/ids.h"
+#include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class Identity : public Story {
+ protected:
+  // Gives the keys of some objects whose only replica is on that node.
+  std::vector<std::string> PutOn(const Program& node) {
+    std::vector<std::string> keys;
+    for (int i = 0; keys.size() < 8 && i < 400; ++i) {
+      sim->RunFor(5ms);
+      const std::string key = "key " + std::to_string(puts_++);
+      EXPECT_CODE(sim->Await(sim->Put(1, key, 1000, 30s, /*replicas=*/1)), kOk);
+      if (Holders(key).at(0) == &node) keys.push_back(key);
+    }
+    EXPECT_EQ(keys.size(), 8);
+    return keys;
+  }
+
+  void ExpectFoundAndThenRemoved(const std::vector<std::string>& keys) {
+    for (const std::string& key : keys) {
+      EXPECT_CODE(sim->Await(sim->Stat(0, key, 5s)), kOk);
+      const Version version = Latest(key).version;
+      EXPECT_TRUE(Remove(key).yes);
+      for (const Program& node : sim->nodes()) EXPECT_FALSE(node.Holds(version)) << key;
+    }
+  }
+
+  void StopKeepingMemory(Program& node) {
+    sim->StopToRestart(node);
+    Until([&] { return node.paused(); });
+  }
+
+  // As release 0.2.0 could, every list in the ledger names an earlier run of the node beside the present one.
+  void ListTwice(const Program& node, Incarnation earlier) {
+    LedgerService::Contents contents = sim->ledger().contents();
+    int lists = 0;
+    for (auto& [key, value] : contents.cells) {
+      wire::NodeNames names;
+      if (!key.starts_with(meta::keys::kLists) || !meta::ParseChecked({key, value}, names)) continue;
+      const auto name = std::ranges::find(names.nodes(), node.address, &wire::NodeName::address);
+      if (name == names.nodes().end()) continue;
+      wire::NodeName twin = *name;
+      twin.set_incarnation(earlier);
+      twin.set_host("another of its addresses");
+      *names.add_nodes() = twin;
+      value = *meta::CheckedCell(key, names).value;
+      ++lists;
+    }
+    EXPECT_GT(lists, 0);
+    sim->ledger().Replace(std::move(contents));
+  }
+
+ private:
+  int puts_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Identity, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(Identity, ServersThatSeeANodeAtDifferentAddressesAgreeOnItsRestart) {
+  Begin({.network = {.networks = 2}});
+  Program& node = sim->nodes()[1];
+  Program& server = sim->metas()[GetParam() % 2];
+  sim->Leave(server);
+  Until([&] { return !server.running(); });
+  sim->Kill(node);
+  sim->Start(server);
+  sim->RunFor(2s);
+  sim->Start(node);
+  const std::vector<std::string> keys = PutOn(node);
+  sim->RunFor(25s);
+
+  sim->Leave(server);
+  sim->RunFor(3s);
+  ExpectFoundAndThenRemoved(keys);
+}
+
+TEST_P(Identity, ALedgerThatListsANodeTwiceCostsItNothing) {
+  Begin();
+  Program& node = sim->nodes()[1];
+  const std::vector<std::string> keys = PutOn(node);
+  StopKeepingMemory(node);
+  sim->RunFor(GetParam() > 2 ? 15s : 0s);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->RunFor(1s);
+  ListTwice(node, GetParam() % 2 == 0 ? 1 : UINT64_MAX);
+  RestartMetas();
+  sim->RunFor(20s);
+  sim->Resume(node);
+  sim->RunFor(15s);
+
+  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  for (const std::string& key : keys) EXPECT_EQ(Head(key).absences_size(), 0);
+  ExpectFoundAndThenRemoved(keys);
+}
+
+// A view of each run is left in the log, and a new owner retires both at once.
+TEST_P(Identity, KeptMemoryIsNotTakenForThatOfTheRunBefore) {
+  Begin({.shards = 1});
+  sim->RunFor(12s);
+  Program& node = sim->nodes()[1];
+  sim->Kill(node);
+  sim->Kill(sim->nodes()[2]);
+  sim->RunFor(4s);
+  sim->Start(node);
+  sim->RunFor(1s);
+  const std::vector<std::string> keys = PutOn(node);
+  sim->Kill(Owner(keys[0]));
+  StopKeepingMemory(node);
+  sim->RunFor(20s);
+  sim->Resume(node);
+  sim->RunFor(3s);
+  ExpectFoundAndThenRemoved(keys);
+}
+
+TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
+  Begin({.shards = 1});
+  Program& node = sim->nodes()[1];
+  const std::string key = PutOn(node).at(0);
+  const Version version = Latest(key).version;
+  sim->RunFor(12s);
+  sim->Kill(sim->nodes()[2]);
+  sim->RunFor(2s);
+  node::KeptMemory copy;
+  sim->StopToRestart(node, [&](node::KeptMemory& memory) {
+    for (const io::Descriptor& descriptor : memory) copy.push_back(descriptor.Duplicate());
+  });
+  CutFromMetas(node);  // So that it is not heard to give up its leases.
+  Until([&] { return node.paused(); });
+  sim->Kill(node);
+  sim->network().ResetConnections(node.id(), 100);
+  Heal();
+  sim->Start(node);
+  sim->RunFor(2s);
+  EXPECT_CODE(Remove(key), kOk);
+  EXPECT_EQ(Total(&meta::Stats::tombstones), 0);
+  sim->Kill(Owner(key));
+  sim->Kill(node);
+  sim->RunFor(20s);
+
+  sim->StartWith(node, std::move(copy));
+  EXPECT_TRUE(node.Holds(version));
+  sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks know of no such replica.
+  sim->Resume(node);
+  Until([&] { return node.node->store().leases().CoverAll(node.process->Now()); });
+  EXPECT_FALSE(node.Holds(version));
+  sim.reset();
+}
+
+// Its seat would prove the original dead.
+TEST_P(Identity, ANodeOnACloneOfARunningMachineIsNoRestart) {
+  Begin();
+  Program& original = sim->nodes()[1];
+  Program& clone = sim->nodes()[2];
+  for (Program* node : {&original, &clone}) {
+    sim->Stop(*node);
+    Until([&] { return !node->running(); });
+    node->cloned = true;
+    node->advertise = original.address;
+  }
+  sim->Start(original);
+  sim->RunFor(3s);
+  const std::vector<std::string> keys = PutOn(original);
+  if (GetParam() % 2 == 0) CutFromMetas(original);
+  sim->Start(clone);
+  for (const std::string& key : keys) {
+    sim->RunFor(500ms);
+    EXPECT_CODE(sim->Await(sim->Stat(0, key, 5s)), kOk);
+  }
+  Heal();
+  sim->RunFor(5s);
+  ExpectFoundAndThenRemoved(keys);
+
+  sim->Kill(clone);
+  clone.cloned = false;
+  clone.advertise.clear();
+}
+
+}  // namespace
+}  // namespace rangewell::sim
