@@ -343,6 +343,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [transformers-example-needed-the-pool.md](bugs/transformers-example-needed-the-pool.md): The transformers example failed with the pool down
 - [kept-memory-of-a-stale-run.md](bugs/kept-memory-of-a-stale-run.md): A node that had missed nothing was made to drop its kept memory
 - [two-source-addresses.md](bugs/two-source-addresses.md): Removed objects were read again when two servers saw a node at different source addresses
+- [going-back-a-release.md](bugs/going-back-a-release.md): Removed objects returned after going back to 0.1.0 and upgrading again
+- [member-from-disk-taken-for-known.md](bugs/member-from-disk-taken-for-known.md): A node that started from its disk caused false misses until its inventory ended
+- [commit-ahead-of-its-tombstone.md](bugs/commit-ahead-of-its-tombstone.md): A replica could be committed before its put's tombstone was in the ledger
+- [remove-says-false-for-a-silent-holder.md](bugs/remove-says-false-for-a-silent-holder.md): After a cold takeover, a remove of an object whose only holder is silent says *false*
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted

@@ -296,6 +296,24 @@ BUGS = [
         "",
     ),
     Bug(
+        "a false miss: a member that starts from its disk counts as known before its inventory",
+        "src/meta/ownership/tenure.cc",
+        "views_.PlaceOf(node.id) != Views::kMember &&",
+        "",
+    ),
+    Bug(
+        "an early commit: an inventory's prepared replica goes ahead of its tombstone",
+        "src/meta/index/node_reports.cc",
+        "!(same && entry->phase == Entry::kPreparing)",
+        "true",
+    ),
+    Bug(
+        "a dead version: the logs are believed after release 0.1.0 has served the pool",
+        "src/meta/ownership/first_release.h",
+        "map.version() == 1 ||",
+        "true ||",
+    ),
+    Bug(
         "a stale run: a node's earlier run stays in an older view, and then passes for its latest",
         "src/meta/ownership/views.cc",
         "!std::ranges::binary_search(leaving, run);",

@@ -27,7 +27,10 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   if (same && IsListed(*entry, node)) return true;  // It was put after this inventory began.
   const bool took_effect = entry != nullptr && entry->described && entry->phase != Entry::kPreparing;
   const bool prepared = item.state() == wire::Inventory::PREPARED;
-  if (prepared && !(same && took_effect) && !tombstones.Commits(item.key(), origin.stamp)) return false;
+  // While a put of this owner's is still preparing, its tombstone does not count yet.
+  const bool logged =
+      tombstones.Commits(item.key(), origin.stamp) && !(same && entry->phase == Entry::kPreparing);
+  if (prepared && !(same && took_effect) && !logged) return false;
 
   if (!same) {
     // Two versions that both took effect can meet only after a ledger has forgotten one.

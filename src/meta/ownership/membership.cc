@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "meta/log/ledger_keys.h"
+#include "meta/ownership/first_release.h"
 #include "meta/ownership/founding.h"
 
 namespace rangewell::meta {
@@ -164,6 +165,12 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   // Writes whose answers were lost can bring a restored ledger's revision up again, but not its map.
   if (map_.pool_id() != 0 && (lost_writes || !stored.map || !Continues(*stored.map, map_))) DistrustLedger();
   if (!stored.map) return Found(stored);
+  if (FirstReleaseHasServedSinceTheLogs(*stored.map)) {
+    spdlog::warn("release 0.1.0 has served this pool meanwhile, so it begins again with an empty cache");
+    const Identity pool{loop_.Random() | 1, stored.map->generation() + 1,
+                        static_cast<uint32_t>(stored.map->shards_size())};
+    return Swap(Founding(stored, pool, Ground::kReplace));
+  }
 
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);

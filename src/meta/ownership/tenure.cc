@@ -100,9 +100,11 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
   if (report.from_disk() && !report.has_memory_synced()) {
-    // Changes leave tombstones for it, on the roster or not. What the index lacks has been a miss already,
-    // unless the whole pool has just started, so no call need wait for its inventory.
-    if (services_.loop.Now() >= views_.began() + kLeaseWait) NoteKnown(node.id);
+    // Changes leave tombstones for it, on the roster or not. If it has been silent for a lease, what the
+    // index lacks has been a miss already, and no call need wait for its inventory.
+    const bool was_silent = services_.loop.Now() >= views_.began() + kLeaseWait &&
+                            views_.PlaceOf(node.id) != Views::kMember && !views_.HasResigned(node.id);
+    if (was_silent) NoteKnown(node.id);
     return;
   }
   const Stamp synced = wire::StampOf(report.has_memory_synced() ? report.memory_synced() : report.synced());

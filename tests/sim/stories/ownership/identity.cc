@@ -125,7 +125,7 @@ TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
   const Version version = Latest(key).version;
   sim->RunFor(12s);
   sim->Kill(sim->nodes()[2]);
-  sim->RunFor(2s);
+  sim->RunFor(4s);
   node::KeptMemory copy;
   sim->StopToRestart(node, [&](node::KeptMemory& memory) {
     for (const io::Descriptor& descriptor : memory) copy.push_back(descriptor.Duplicate());

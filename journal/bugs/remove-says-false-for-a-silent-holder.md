@@ -1,0 +1,18 @@
+# After a cold takeover, a remove of an object whose only holder is silent says *false*
+
+**Found by** the developer of the present metadata, a model, who had to let two stories accept it: see [tests-changed-by-the-new-metadata.md](../tests-changed-by-the-new-metadata.md).
+
+**Cause.** A cold owner has no index, and the ledger has nothing for each object. So only the silent holder knows whether the key exists.
+
+**No fix exists that keeps the other promises.** Take two pools, in one of which the key was put on the silent node. Every server that the owner can hear, and the ledger, are in the same state in both. So the remove gets the same answer in both.
+
+| Answer | Outcome |
+| --- | --- |
+| *True* | Wrong in the pool that never had the key |
+| *Unavailable*, while any such node is absent | Every remove of a missing key would fail until an operator forgets a dead node. That breaks the 11 s of the promises on nodes |
+| A record in the ledger for each object | The design that [was replaced](../nodes-are-the-truth.md) |
+| ***False*, once the holder has been silent for a lease** | As it is. From that moment a stat says *miss* too, by promise 6, and the version is ended all the same |
+
+So the answer agrees with a read at the moment of its return. What was missing is that the documents said so, which promise 7 now does.
+
+**Tests.** `RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew` and `RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew` allow *false* only after a whole lease.

@@ -1,0 +1,102 @@
+// What an owner may conclude from a node's return, before its inventory has ended or the log has caught up.
+#include "meta/ownership/stored_map.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class Returning : public Story {
+ protected:
+  // Leaves "k" on one node's disk, with a label, and gives that node.
+  Program& BeginWithOneCopyOnDisk() {
+    Begin({.nodes = 3, .shards = 1, .node_memory = 2 << 20, .drives = 1});
+    for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
+    sim->RunFor(12s);
+    Put("k", /*replicas=*/1);
+    Program& holder = *Holders("k").at(0);
+    for (int i = 0; i < 1000 && holder.node->store().Peek(Latest("k").version); ++i) {
+      Put("other " + std::to_string(i), /*replicas=*/1);
+      sim->RunFor(100ms);
+    }
+    sim->RunFor(7s);
+    return holder;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Returning, testing::Range(1, 5), testing::PrintToStringParamName());
+
+// Another server has heard it throughout, so what it holds has never been a miss.
+TEST_P(Returning, AMemberThatTheOwnerHasNeverListedIsAwaitedWhenItStartsFromItsDisk) {
+  Program& holder = BeginWithOneCopyOnDisk();
+  Program& owner = sim->metas()[0];
+  Program& other = sim->metas()[1];
+  Cut(holder, owner);
+  AddNodeHeardOnlyBy(owner);
+  sim->Kill(owner);
+  sim->Kill(other);
+  sim->Start(owner);
+  Until([&] {
+    return sim->Map().members_size() == 1 && sim->Map().shards(0).owner() == owner.meta->membership().id();
+  });
+  Cut(other.id(), owner.id());  // So that it never has a mirror to take over with.
+  sim->Start(other);
+  sim->RunFor(14s);
+  ASSERT_EQ(&Owner("k"), &owner);
+
+  sim->Kill(holder);
+  Heal();
+  Slow(holder.id(), owner.id(), 300ms);
+  sim->Start(holder);
+  for (int i = 0; i < 40; ++i) {
+    const Call& stat = sim->Await(sim->Stat(1, "k", 100ms));
+    EXPECT_NE(stat.status.code(), Code::kMiss) << stat.ToString();
+  }
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+// If the tombstone never landed, the version before could come back after this one had been read.
+TEST_P(Returning, APreparedReplicaIsNotCommittedAheadOfItsTombstone) {
+  Begin({.shards = 1});
+  PutOnAbsentNode("k");
+  NextLogWrite("k", LedgerService::Mishap::kLate, 900ms);
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  UntilDecided("k");
+  Program& holder = *NodesWith("k", node::Stage::kPrepared).at(0);
+  sim->network().ResetConnections(holder.id(), 100);
+
+  Until(
+      [&] { return Head("k").tombstones_size() > 0 || NodesWith("k", node::Stage::kPublished).size() > 1; });
+  EXPECT_GT(Head("k").tombstones_size(), 0);
+  EXPECT_TRUE(sim->Await(put).yes);
+}
+
+// That release keeps no logs, and leaves ours as they were. It shows itself only by its members' lack of a
+// domain.
+TEST_P(Returning, NothingIsKeptOnceTheFirstReleaseHasServedThePool) {
+  Program& holder = BeginWithOneCopyOnDisk();
+  const Version version = Latest("k").version;
+  const bool crashed = GetParam() % 2 == 0;
+  for (Program& meta : sim->metas()) {
+    crashed ? sim->Kill(meta) : sim->Leave(meta);
+    Until([&] { return !meta.running(); });
+  }
+  sim->Kill(holder);
+  sim->RunFor(1s);
+  wire::PoolMap map = sim->Map();
+  for (wire::Member& member : crashed ? *map.mutable_members() : *map.mutable_departed())
+    member.clear_domain();
+  LedgerService::Contents contents = sim->ledger().contents();
+  contents.cells[meta::keys::kMap] = *meta::StoredMap::Of(map).cell.value;
+  sim->ReplaceLedger(std::move(contents));
+  sim->truth().PoolReplaced(0s);
+
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  sim->Start(holder);
+  EXPECT_FALSE(sim->RunUntil([&] { return holder.Holds(version); }, 30s));
+  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_EQ(sim->Map().generation(), map.generation() + 1);
+  EXPECT_TRUE(Put("k").yes);
+}
+
+}  // namespace
+}  // namespace rangewell::sim
