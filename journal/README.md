@@ -48,6 +48,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [put-paths.md](put-paths.md) | One lent copy of a large put, and the costs of small ones: tried, and not yet kept |
 | [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
 | [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |
+| [drives-in-doubt.md](drives-in-doubt.md) | Knowing a drive again after a restart, and holding one that does not answer |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
@@ -383,6 +384,12 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
 - [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
 - [sound-disk-emptied.md](bugs/sound-disk-emptied.md): A sound disk was emptied beside kept memory, or beside an older disk
+- [disk-known-by-a-counter.md](bugs/disk-known-by-a-counter.md): Kept memory took one disk for another, and removed objects returned
+- [labels-in-reverse.md](bugs/labels-in-reverse.md): Two labels were written in reverse, and a stop took 10 s
+- [moved-before-a-label.md](bugs/moved-before-a-label.md): A crash lost labelled objects that had just been carried on
+- [failed-read-taken-for-damage.md](bugs/failed-read-taken-for-damage.md): A read that failed or stalled was taken for damage, or for a blank drive
+- [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart
+- [stop-ran-out-of-descriptors.md](bugs/stop-ran-out-of-descriptors.md): SIGTERM ran out of descriptors, and kept nothing
 - [old-copy-beside-its-disk.md](bugs/old-copy-beside-its-disk.md): An old copy of a disk cost its original's objects
 - [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail
 - [acknowledgement-skipped.md](bugs/acknowledgement-skipped.md): A node that waited for room left bytes unacknowledged

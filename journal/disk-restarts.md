@@ -41,6 +41,8 @@ Labels are not charged to the budget for wear, since they cannot be declined.
 
 ## A stalled drive
 
+This was the first choice. Such a drive is now [held](drives-in-doubt.md#a-drive-that-does-not-answer).
+
 | Option | Outcome |
 | --- | --- |
 | Drop all its objects | A pause of a few seconds would cost 8 TB. Not built |

@@ -24,6 +24,10 @@ void AddDisk(Metrics& metrics, node::Node& node, const node::StoreStats& store) 
                   disk->errors);
   metrics.Gauge("disk_unlabelled_replicas",
                 "Replicas saved since their drive's last label, which a crash would lose.", disk->unlabelled);
+  metrics.Gauge("disk_held_drives", "Drives that do not answer. Their replicas are kept, but not served.",
+                disk->held_drives);
+  metrics.Gauge("disk_held_replicas", "The replicas that those drives are known to have.",
+                disk->held_replicas);
   metrics.Counter("disk_demotions_total", "Replicas that left memory and stayed on a drive.",
                   store.demotions);
   metrics.Counter("disk_promotions_total", "Replicas brought back from a drive to memory.", store.promotions);

@@ -14,8 +14,8 @@ namespace rangewell::monitor {
 namespace {
 
 // In the order of ReplicaEvent::Kind.
-constexpr std::array kEventNames = {"published", "shed",    "evicted",  "damaged",
-                                    "dropped",   "expired", "recovered"};
+constexpr std::array kEventNames = {"published", "shed",    "evicted",   "damaged",
+                                    "dropped",   "expired", "recovered", "held"};
 
 // In the order of Arrival::Cause.
 constexpr std::array kCauseNames = {"put", "repair"};

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/control/owner_links.h"
+#include "node/store_disk.h"
 #include "node/worker.h"
 
 namespace rangewell::node {
@@ -66,19 +67,24 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
 Node::~Node() = default;
 
 void Node::SayGoodbye() {
-  owner_links_->Stop(store_.stats().disk_replicas > 0 ? OwnerLinks::Farewell::kLeavingDisks
-                                                      : OwnerLinks::Farewell::kForGood);
+  const bool has_held = store_.disk_counters() != nullptr && store_.disk_counters()->held_drives > 0;
+  owner_links_->Stop(store_.stats().disk_replicas > 0 || has_held ? OwnerLinks::Farewell::kLeavingDisks
+                                                                  : OwnerLinks::Farewell::kForGood);
 }
 
 void Node::CloseDisks(std::function<void(bool)> done) { owner_links_->CloseDisks(std::move(done)); }
 
 bool Node::SayRestarting() {
   const bool has_replicas = store_.stats().replicas > 0;
-  owner_links_->Stop(has_replicas ? OwnerLinks::Farewell::kRestarting : OwnerLinks::Farewell::kForGood);
+  has_replicas ? owner_links_->Stop(OwnerLinks::Farewell::kRestarting) : SayGoodbye();
   return has_replicas;
 }
 
-Result<KeptMemory> Node::Save() { return SaveMemory(store_, *arena_, address_, owner_links_->Save()); }
+Result<KeptMemory> Node::Save() {
+  if (store_.disk() != nullptr) store_.disk()->tier().Stop();
+  workers_.clear();  // Their connections may have taken the last descriptors.
+  return SaveMemory(store_, *arena_, address_, owner_links_->Save());
+}
 
 void Node::Join(KeptMemory memory) {
   std::optional<Restored> restored;

@@ -40,7 +40,7 @@ class Node {
   bool SayRestarting();
   // After either, on the same loop. It labels its drives, and says whether they have all answered.
   void CloseDisks(std::function<void(bool)> done);
-  // After SayRestarting and CloseDisks, once its loops have stopped for good.
+  // After SayRestarting and CloseDisks, once its loops have stopped for good. It is then empty.
   Result<KeptMemory> Save();
 
   // These may be used from any thread.

@@ -20,6 +20,7 @@ struct ReplicaEvent {
     kDropped,  // A meta server said so: the object was removed or replaced, or the node is being drained.
     kExpired,
     kRecovered,  // It was found on a disk at the start, and is now readable. Before this it can only go.
+    kHeld,       // Its drive does not answer. It is kept there, and is recovered if the drive comes back.
   };
 
   Kind kind;

@@ -13,6 +13,8 @@ constexpr size_t kMaxUsedReported = 4;
 // less time than a spare stays young.
 constexpr size_t kReportsPerTurnover = 32;
 
+bool IsFailure(ReplicaEvent::Kind why) { return why == ReplicaEvent::kDamaged || why == ReplicaEvent::kHeld; }
+
 }  // namespace
 
 Store::Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy)
@@ -272,7 +274,7 @@ std::vector<HeavyHitters::Count> Store::TakeMostUsed() {
 }
 
 void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const {
-  if (hooks_.observer) hooks_.observer({kind, replica.key(), replica.version, arrival});
+  if (hooks_.observer && !surrendered_) hooks_.observer({kind, replica.key(), replica.version, arrival});
 }
 
 bool Store::InPolicy(const Replica& replica) {
@@ -323,7 +325,7 @@ Pin Store::DemoteOrLose(Replica& replica, const Arrival& room_for) {
 Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
   if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
-    failures_.Add(replica.ToHolding(), why == ReplicaEvent::kDamaged);
+    failures_.Add(replica.ToHolding(), IsFailure(why));
   LeavePolicy(replica);
   if (replica.published()) {
     Observe(why, replica, room_for);
@@ -344,7 +346,7 @@ void Store::NoteLoss(Loss loss) {
 }
 
 Pin Store::Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
-  NoteLoss({std::string(replica.key()), replica.version, /*evicted=*/why != ReplicaEvent::kDamaged});
+  NoteLoss({std::string(replica.key()), replica.version, /*evicted=*/!IsFailure(why)});
   return Unlist(replica, why, room_for);
 }
 

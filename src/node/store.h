@@ -231,6 +231,9 @@ class Store {
   void Adopt(const Holding& holding, Pin object, uint32_t followers);
   void ObserveRecovery(uint32_t shard) const;         // Tells the observer of each of its replicas.
   void AdoptFailures(std::vector<Holding> failures);  // As RecentFailures gave them.
+  // For the process after this one. Shows each replica that is in memory, and frees its record, but not its
+  // pages. The store is then empty, and of no further use.
+  void Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&)> visit);
   // Until that is over, Begin must give null, since any page may turn out to be taken.
   void SetAdopting(bool adopting) { adopting_ = adopting; }
 
@@ -348,6 +351,7 @@ class Store {
   StoreStats stats_;
   std::atomic<bool> draining_ = false;
   std::atomic<bool> adopting_ = false;
+  bool surrendered_ = false;
   std::atomic<uint64_t> drains_begun_ = 0;
   std::vector<Version> unreported_;  // Those with unreported reads.
   size_t pages_since_report_ = 0;

@@ -15,11 +15,6 @@ constexpr size_t kLargestPromotionOneIn = 16;
 // As ReadHistory counts them. That takes three reads within about a second, or more over several.
 constexpr double kPromoteFromReads = 2.5;
 
-bool IsOfTheSamePut(const Replica& replica, const Holding& holding) {
-  return replica.published() && replica.key() == holding.key && replica.digest() == holding.digest &&
-         replica.origin().stamp == holding.origin.stamp;
-}
-
 }  // namespace
 
 // What this put takes should have been saved for the last one, so there must be as much again for the next.
@@ -40,100 +35,6 @@ void Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count) {
     store_.LeavePolicy(*replica);
     tier_.Admit(*replica);
   }
-}
-
-void Store::Disk::Recover(const StampsIn& stamps_in, const std::function<void()>& scanned) {
-  recovered_.emplace();
-  for (DiskLog* log : tier_.logs()) {
-    log->Recover([this, log, stamps_in, scanned](storage::Scanned found) {
-      auto stamps = found.label ? stamps_in(found.label->control) : std::vector<Stamp>();
-      if (std::lock_guard lock(store_.mutex_); recovered_ && found.label)
-        recovered_->push_back({log, found.label->number, std::move(found.label->control),
-                               found.listings.size(), std::move(stamps)});
-      for (storage::Listing& listing : found.listings) {
-        if (!Adopt(*log, listing)) break;
-      }
-      scanned();
-    });
-  }
-}
-
-Stamp Store::Disk::StampOn(const DiskLog& log, const Replica& replica) const {
-  const auto drive = std::ranges::find(*recovered_, &log, &Recovered::log);
-  if (drive == recovered_->end() || drive->stamps.empty()) return {};
-  return drive->stamps[ShardOf(replica.key_hash(), drive->stamps.size())];
-}
-
-// False once it is too late.
-bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
-  auto& [holding, manifest, fragments, id] = listing;
-  holding.last_used = Now();
-  auto copy = std::make_shared<DiskCopy>(DiskCopy{log, holding.version, std::string(NamespaceOf(holding.key)),
-                                                  manifest, storage::ChecksumOf(*manifest),
-                                                  std::move(fragments), id});
-  std::lock_guard lock(store_.mutex_);
-  if (!recovered_) return false;
-  if (Replica* listed = store_.index_.Find(holding.version)) {
-    const DiskPin other = tier_.Open(*listed);
-    if (other && StampOn(other->log, *listed) < StampOn(log, *listed))
-      IsOfTheSamePut(*listed, holding) ? tier_.EraseCopy(*listed) : DisownCopy(*listed);
-  }
-  Replica* replica = store_.index_.Find(holding.version);
-  if (replica == nullptr) {
-    replica = store_.index_.Add(Replica::From(holding));
-    replica->stage = Stage::kPublished;
-    store_.stats_.object_bytes += replica->size;
-    store_.namespaces_.Add(*replica);
-    store_.ExpectExpiry(*replica);
-  } else if (!IsOfTheSamePut(*replica, holding)) {
-    return true;
-  }
-  tier_.Adopt(*replica, std::move(copy));
-  KeepToAllowance(holding.version);
-  return true;
-}
-
-std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
-  std::lock_guard lock(store_.mutex_);
-  return *std::exchange(recovered_, std::nullopt);
-}
-
-// It was never readable in this run, so no owner is told.
-void Store::Disk::DisownCopy(Replica& replica) {
-  tier_.EraseCopy(replica);
-  if (replica.memory == nullptr) store_.Unlist(replica, ReplicaEvent::kEvicted);
-}
-
-void Store::Disk::Disown(const DiskLog& log) {
-  while (true) {
-    std::lock_guard lock(store_.mutex_);
-    Replica* replica = tier_.OldestOn(&log);
-    if (replica == nullptr) return;
-    DisownCopy(*replica);
-  }
-}
-
-void Store::Disk::Disown(const DiskLog& log, uint32_t shard) {
-  for (const Holding& holding : store_.ListShard(shard)) {
-    std::lock_guard lock(store_.mutex_);
-    Replica* replica = store_.FindPublished(holding.version);
-    const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
-    if (copy && &copy->log == &log) DisownCopy(*replica);
-  }
-}
-
-const DiskLog* Store::Disk::LogOf(const Version& version) const {
-  std::lock_guard lock(store_.mutex_);
-  const Replica* replica = store_.FindPublished(version);
-  const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
-  return copy ? &copy->log : nullptr;
-}
-
-void Store::Disk::WriteLabel(DiskLog& log, uint64_t number, const std::string& control) {
-  log.WriteLabel([&] {
-    std::lock_guard lock(store_.mutex_);
-    return storage::Label{number, control, tier_.LiveOn(log)};
-  });
 }
 
 size_t Store::Disk::PagesForRepairs() const {

@@ -23,12 +23,23 @@ class Store::Disk final : private storage::DiskLog::Owner {
     std::string control;
     size_t replicas = 0;
     std::vector<Stamp> stamps;  // By shard. A label with a later one is believed wherever this one is.
+    bool kept = false;          // As in storage::Scanned.
   };
   using StampsIn = std::function<std::vector<Stamp>(const std::string& control)>;
   // Lists what the drives' labels name. A version that several name is taken from the one with the latest
   // stamp. `scanned` is called once for each drive. Both are called on any thread.
   void Recover(const StampsIn& stamps_in, const std::function<void()>& scanned);
-  std::vector<Recovered> EndRecovery();      // A drive that has not answered by now counts as empty.
+  std::vector<Recovered> EndRecovery();
+  // What a drive was found to have after that, once. The drive is then held.
+  std::optional<storage::Scanned> TakeLateScan(const storage::DiskLog& log);
+  // Takes a drive's copies off the list, as failures, and adds them to `held`.
+  void Withhold(const storage::DiskLog& log, std::vector<storage::Listing>& held);
+  void Readmit(storage::DiskLog& log, std::vector<storage::Listing> held);
+  bool HasCopiesOn(const storage::DiskLog& log) const;
+  // These two are for kept memory. The first comes before Recover, and the second once the drives have
+  // stopped.
+  void ExpectLabels(std::vector<storage::KeptLabel> kept) { kept_labels_ = std::move(kept); }
+  std::vector<storage::KeptLabel> LabelsToKeep();
   void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
   void Disown(const storage::DiskLog& log, uint32_t shard);
   const storage::DiskLog* LogOf(const Version& version) const;  // Null unless it has been saved.
@@ -58,6 +69,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void SegmentReused(storage::DiskLog& log, const Version& for_version) override;
   void Unreadable(const storage::DiskCopy& copy) override;
   bool Adopt(storage::DiskLog& log, storage::Listing& listing);
+  void AddCopy(storage::DiskLog& log, storage::Listing& listing);
   Stamp StampOn(const storage::DiskLog& log, const Replica& replica) const;
   void DisownCopy(Replica& replica);
   void KeepToAllowance(Version for_version);
@@ -73,6 +85,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::optional<std::vector<Recovered>> recovered_;  // Until the recovery ends.
   bool promoting_ = false;                           // One at a time.
   std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
+  std::vector<storage::KeptLabel> kept_labels_;
+  std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.
 };
 
 }  // namespace rangewell::node

@@ -21,7 +21,7 @@ void Decode(ConstBuffer frame, uint64_t drive_bytes, uint64_t sequence) {
   const auto listings = DecodeSummary(frame, geometry, {sequence});
   if (!listings) return;
   size_t most_bytes = storage::kEmptySummaryBytes;
-  for (const auto& [holding, manifest, fragments, id] : *listings) {
+  for (const auto& [holding, manifest, fragments, id, moved_from] : *listings) {
     uint64_t bytes = 0;
     for (const auto& [in_segment, block, blocks] : fragments) {
       RW_CHECK(in_segment <= sequence &&
@@ -29,7 +29,7 @@ void Decode(ConstBuffer frame, uint64_t drive_bytes, uint64_t sequence) {
       bytes += blocks * kBlockBytes;
     }
     RW_CHECK(bytes >= holding.size);
-    most_bytes += SummaryBytesFor(holding, *manifest, fragments.size());
+    most_bytes += SummaryBytesFor(holding, *manifest, fragments.size() + moved_from.size());
   }
   const storage::BlockBuffer again = EncodeSummary(geometry, {sequence}, *listings);
   RW_CHECK(again.bytes().size() <= storage::BlocksFor(most_bytes) * kBlockBytes);

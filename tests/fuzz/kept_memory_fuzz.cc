@@ -109,9 +109,10 @@ void Fuzz(Input input) {
   kept::Control control;
   node::ShardTable(restored->control, restored->damaged > 0).Save(control);
   Process next(kMemory);
+  const uint64_t replicas = heir.store.stats().replicas;
   const auto again = RestoreMemory(std::move(*SaveMemory(heir.store, *heir.arena, kAddress, control)),
                                    next.store, next.arena, kAddress, nullptr);
-  RW_CHECK(again.ok() && again->damaged == 0 && next.store.stats().replicas == heir.store.stats().replicas);
+  RW_CHECK(again.ok() && again->damaged == 0 && next.store.stats().replicas == replicas);
 }
 
 }  // namespace rangewell::fuzz

@@ -810,8 +810,44 @@ BUGS = [
     Bug(
         "disks: kept memory takes any disk",
         "src/node/restart/disk_labels.cc",
-        "|| found.number != kept.last_label()",
+        "!found.kept ||",
         "",
+    ),
+    Bug(
+        "disks: labels are written in the order in which they arrive",
+        "src/storage/disk/disk_log.cc",
+        "label.number < last_asked_",
+        "false",
+    ),
+    Bug(
+        "disks: a label does not stand for a copy that has been moved",
+        "src/storage/disk/scan.cc",
+        "|| std::ranges::any_of(listing.moved_from, named)",
+        "",
+    ),
+    Bug(
+        "disks: a read that fails is taken for damage",
+        "src/storage/disk/disk_log_reads.cc",
+        "error != 0 && error != Drive::kCutShort",
+        "false",
+    ),
+    Bug(
+        "disks: one that cannot be read is taken for blank",
+        "src/storage/disk/rereads.cc",
+        "answers ? read.failures + 1 : 0",
+        "read.failures + 1",
+    ),
+    Bug(
+        "disks: one that was held is served unjudged",
+        "src/node/restart/disk_labels.cc",
+        "hooks_.rejoin(joined);",
+        "",
+    ),
+    Bug(
+        "disks: the checkpoint passes one that is held",
+        "src/node/restart/disk_labels.cc",
+        "drive.held && drive.held->listings.empty()",
+        "drive.held",
     ),
     Bug(
         "disks: one vouches for the memory that is kept beside it",
@@ -828,7 +864,7 @@ BUGS = [
     Bug(
         "disks: a node that stops tells the pool not to expect them",
         "src/node/node.cc",
-        "store_.stats().disk_replicas > 0",
+        "store_.stats().disk_replicas > 0 || has_held",
         "false",
     ),
 ]

@@ -5,7 +5,7 @@ target_include_directories(unit_tests PRIVATE .)
 target_link_libraries(unit_tests PRIVATE protobuf::libprotobuf)
 set_property(SOURCE wire/permissions_test.cc PROPERTY COMPILE_DEFINITIONS
              RANGEWELL_MESSAGE_DESCRIPTORS="${PROJECT_BINARY_DIR}/generated/wire/messages.desc")
-set_property(SOURCE node/kept_memory_test.cc node/store_disk_test.cc PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE node/kept_memory_test.cc node/store_disk_test.cc node/stored_data_test.cc PROPERTY COMPILE_DEFINITIONS
              RANGEWELL_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/node")
 foreach(library base io wire transfer client ledger storage node meta launch)
   target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:rangewell_${library}>)

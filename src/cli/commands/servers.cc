@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -85,8 +86,17 @@ Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& addres
 
 bool HasCustodian(const std::string& custodian) {
   const Status found = launch::FindCustodian(custodian);
-  if (!found.ok()) spdlog::warn("without its custodian, this node stops for good: {}", found.message());
-  return found.ok();
+  // It may only lack a descriptor to look with, and will have one later.
+  if (found.ok() || found.code() == Code::kUnavailable) return true;
+  spdlog::warn("without its custodian, this node stops for good: {}", found.message());
+  return false;
+}
+
+// For a deposit, however many the node has used by then: its index, the parcel's two ends, and two sockets.
+std::vector<io::Descriptor> ReserveDescriptors() {
+  std::vector<io::Descriptor> reserved(5);
+  for (io::Descriptor& each : reserved) each = io::Descriptor(eventfd(0, EFD_CLOEXEC));
+  return reserved;
 }
 
 // Even a node without a custodian does this, so that no later one takes what has gone stale meanwhile.
@@ -103,11 +113,14 @@ node::KeptMemory ClaimMemory(const node::Node& node, const std::string& custodia
   return {};
 }
 
-Status DepositMemory(node::Node& node, const std::string& custodian) {
+Status DepositMemory(node::Node& node, const std::string& custodian, std::vector<io::Descriptor> reserved) {
+  const uint64_t replicas = node.stats().replicas;
+  reserved.pop_back();
   const Result<node::KeptMemory> memory = node.Save();
   if (!memory.ok()) return memory.status();
+  reserved.clear();
   const Status status = launch::DepositWithCustodian(custodian, node.listen_address(), *memory);
-  if (status.ok()) spdlog::info("left {} replicas with the custodian {}", node.stats().replicas, custodian);
+  if (status.ok()) spdlog::info("left {} replicas with the custodian {}", replicas, custodian);
   return status;
 }
 
@@ -134,6 +147,7 @@ Status RunNode(const NodeOptions& options) {
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
   config.max_connections = sysconf(_SC_OPEN_MAX);
+  std::vector<io::Descriptor> reserved = ReserveDescriptors();
   if (!options.replica_log.empty()) {
     auto log = monitor::OpenReplicaLog(options.replica_log);
     if (!log.ok()) return log.status();
@@ -175,7 +189,7 @@ Status RunNode(const NodeOptions& options) {
   (*http).reset();
   threads.Stop();
   if (!restarting) return {};
-  const Status status = DepositMemory(**node, options.custodian);
+  const Status status = DepositMemory(**node, options.custodian, std::move(reserved));
   if (!status.ok()) return {status.code(), "its objects are not kept: " + status.message()};
   ExitAfter(kTidyingLimit);
   return {};

@@ -62,7 +62,14 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
     if (oldest == nullptr || oldest->allegiance().pool_id() == allegiance_.pool_id())
       shards_.NoteLabel(oldest);
   };
-  disk_labels_.emplace(loop, *store.disk(), DiskLabels::Hooks{[this] { return Save(); }, labelled});
+  const auto rejoin = [this](const kept::Control& joined) {
+    for (auto& [address, link] : links_) {
+      if (link.channel) Redial(link, "reconnecting, to have a drive that is back judged");
+    }
+    shards_ = ShardTable(joined, /*damaged=*/true);
+    SetLeases();
+  };
+  disk_labels_.emplace(loop, *store.disk(), DiskLabels::Hooks{[this] { return Save(); }, labelled, rejoin});
 }
 
 void OwnerLinks::Resume(kept::Control saved, bool damaged) {
@@ -187,17 +194,17 @@ void OwnerLinks::Heartbeat() {
     if (!link.channel) continue;
     SendHeartbeat(link);
     if (link.claims == Claims()) continue;
+    // Otherwise every node's stream would be closed under it when the old secret is withdrawn.
     link.redial->Set(loop_.Now() + Duration(loop_.Random() % kScatterRenewalsOver.count()),
-                     [this, &link = link] { Renew(link); });
+                     [this, &link = link] { Redial(link, "reconnecting with the pool's new secret"); });
   }
   heartbeat_timer_->Set(loop_.Now() + kHeartbeatInterval, [this] { Heartbeat(); });
 }
 
-// Otherwise every node's stream would be closed under it when the old secret is withdrawn.
-void OwnerLinks::Renew(Link& link) {
+void OwnerLinks::Redial(Link& link, const std::string& why) {
   link.last_named = loop_.Now();  // So that Closed keeps the link.
   link.channel->FlushLast();      // An owner that missed a response could take a new object for lost.
-  Closed(link, "reconnecting with the pool's new secret");
+  Closed(link, why);
   link.redial->Cancel();
   Dial(link);
 }

@@ -72,7 +72,7 @@ class OwnerLinks {
   void Closed(Link& link, const std::string& why);
   std::string Claims() const;
   void Heartbeat();
-  void Renew(Link& link);
+  void Redial(Link& link, const std::string& why);
   void SendHeartbeat(Link& link);
 
   void Handle(Link& link, wire::Message& message);

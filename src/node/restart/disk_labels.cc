@@ -11,10 +11,9 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr Duration kLabelEvery = 5s;
 constexpr Duration kLabelSavesEvery = 1s;
-// A drive that is further behind no longer holds the pool's checkpoints back, nor its fellows with it.
-constexpr Duration kMaxBehind = 60s;
-// These two are counted in ticks, since the clock runs on while the node is paused.
+// These three are counted in ticks, since the clock runs on while the node is paused.
 constexpr Duration kStalledAfter = 5s;
+constexpr Duration kHeldAfter = kLease;
 constexpr Duration kScanStalledAfter = 30s;
 constexpr Duration kAwaitLastLabelFor = 10s;
 
@@ -26,6 +25,15 @@ std::vector<Stamp> LastLeasesIn(const std::string& label) {
   if (control.ParseFromString(label))
     std::ranges::transform(control.shards(), std::back_inserter(leases), LastLeaseOf);
   return leases;
+}
+
+bool AreOfOnePool(const kept::Control& one, const kept::Control& other) {
+  return one.allegiance().pool_id() == other.allegiance().pool_id() &&
+         one.shards_size() == other.shards_size();
+}
+
+void WarnOfAnotherPool(size_t replicas, const storage::DiskLog& log) {
+  spdlog::warn("dropping the {} replicas on {}, since they are of another pool", replicas, log.name());
 }
 
 // The shard knows all that its latest label does, and may have missed any change since its earliest.
@@ -57,11 +65,9 @@ void HoldBack(kept::Shard& shard, const kept::Shard& found) {
 }  // namespace
 
 DiskLabels::DiskLabels(io::Loop& loop, Store::Disk& disk, Hooks hooks)
-    : loop_(loop),
-      disk_(disk),
-      hooks_(std::move(hooks)),
-      logs_(disk.tier().logs()),
-      timer_(loop.NewTimer()) {}
+    : loop_(loop), disk_(disk), hooks_(std::move(hooks)), logs_(disk.tier().logs()), timer_(loop.NewTimer()) {
+  for (storage::DiskLog* log : logs_) drives_.push_back({log});
+}
 
 void DiskLabels::Recover() {
   disk_.Recover(LastLeasesIn, [this, &loop = loop_] {
@@ -77,11 +83,11 @@ void DiskLabels::WhenRecovered(io::Callback done) {
 }
 
 void DiskLabels::EndRecovery() {
-  for (const auto& [log, number, control, replicas, stamps] : disk_.EndRecovery()) {
-    Found& found = found_.emplace_back(Found{.log = log, .number = number, .replicas = replicas});
+  for (const auto& [log, number, control, replicas, stamps, kept] : disk_.EndRecovery()) {
+    Found& found = found_.emplace_back(Found{.log = log, .replicas = replicas, .kept = kept});
     if (!found.control.ParseFromString(control)) found.control.Clear();
     first_number_ = std::max(first_number_, number + 1);
-    spdlog::info("found {} replicas on {}", replicas, log->name());
+    spdlog::info("found {} replicas on {}, which is the drive {:016x}", replicas, log->name(), log->id());
   }
   std::exchange(on_recovered_, nullptr)();
 }
@@ -93,8 +99,7 @@ void DiskLabels::TakeFound(uint64_t pool_id, int shard_count) {
     if (found.control.allegiance().pool_id() == pool_id && found.control.shards_size() == shard_count) {
       taken_.push_back(std::move(found));
     } else {
-      spdlog::warn("dropping the {} replicas on {}, since they are of another pool", found.replicas,
-                   found.log->name());
+      WarnOfAnotherPool(found.replicas, *found.log);
       disk_.Disown(*found.log);
     }
   }
@@ -106,10 +111,9 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   TakeFound(kept.allegiance().pool_id(), kept.shards_size());
   std::optional<kept::Control> joined;
   for (Found& found : taken_) {
-    const bool other = found.control.incarnation() != kept.incarnation() || found.number != kept.last_label();
     for (int i = 0; i < kept.shards_size(); ++i) {
       kept::Shard& label = *found.control.mutable_shards(i);
-      label.set_from_disk(other || kept.shards(i).from_disk());
+      label.set_from_disk(!found.kept || kept.shards(i).from_disk());
       if (!label.from_disk()) continue;
       if (!joined) joined = kept;
       Merge(*joined->mutable_shards(i), label);
@@ -157,64 +161,143 @@ bool DiskLabels::Believes(uint32_t shard, const Version& version) const {
 void DiskLabels::Tick() {
   timer_->Set(loop_.Now() + kTick, [this] { Tick(); });
   bool scanning = false;
-  for (storage::DiskLog* log : logs_) {
-    const Duration still = kTick * log->CountStill();
-    if (still >= kStalledAfter) log->GiveUpReads();
-    scanning |= log->recovering() && still < kScanStalledAfter;
-    if (log->recovering() && still == kScanStalledAfter)
-      spdlog::error("{} has stalled, so this node starts without what it held", log->name());
+  for (Drive& drive : drives_) {
+    const Duration still = kTick * drive.log->CountStill();
+    if (still >= kStalledAfter) drive.log->GiveUpReads();
+    scanning |= drive.log->recovering() && still < kScanStalledAfter;
+    if (on_recovered_ && drive.log->recovering() && still == kScanStalledAfter)
+      spdlog::error("{} does not answer, so this node starts without it. What it has is held until it does",
+                    drive.log->name());
+    if (next_label_ != kNever && !drive.log->recovering()) Watch(drive, still);
   }
   if (on_recovered_ && !scanning) EndRecovery();
-  if (!recent_.empty() && loop_.Now() >= next_report_) ReportOldest();
-  const bool saved = std::ranges::any_of(logs_, &storage::DiskLog::has_unlabelled);
+  CountHeld();
+  if (last_number_ != 0) ReportOldest();
+  const bool saved =
+      std::ranges::any_of(logs_, [](auto* log) { return log->has_unlabelled() && !log->away(); });
   if (loop_.Now() + (saved ? kLabelEvery - kLabelSavesEvery : 0s) >= next_label_) Write();
+}
+
+void DiskLabels::Watch(Drive& drive, Duration still) {
+  storage::DiskLog& log = *drive.log;
+  if (std::optional<storage::Scanned> late = disk_.TakeLateScan(log)) {
+    drive.held = Held{.listings = std::move(late->listings)};
+    if (!drive.held->control.ParseFromString(late->label->control)) drive.held->control.Clear();
+  }
+  const bool newly_held = !drive.held && still >= kHeldAfter;
+  if (newly_held) {
+    log.Hold();
+    drive.held = Held{LabelFor(log, hooks_.control())};
+  }
+  if (!drive.held) return;
+  disk_.Withhold(log, drive.held->listings);  // Each time, since a save that was under way may end.
+  if (newly_held) {
+    spdlog::error("the {} replicas on {} are held: they are kept, but count as lost until it answers",
+                  drive.held->listings.size(), log.name());
+  }
+  if (!log.stalled()) TakeBack(drive);
+}
+
+// The pool has logged the changes since the drive's label, since that has held its checkpoints back.
+void DiskLabels::TakeBack(Drive& drive) {
+  storage::DiskLog& log = *drive.log;
+  kept::Control joined = hooks_.control();
+  if (joined.shards().empty()) return;  // Until the node has a pool.
+  Held held = *std::exchange(drive.held, std::nullopt);
+  if (held.listings.empty()) return log.EndReturn();
+  if (!AreOfOnePool(held.control, joined)) {
+    WarnOfAnotherPool(held.listings.size(), log);
+    return log.EndReturn();
+  }
+  spdlog::info("taking back the {} replicas that were held on {}", held.listings.size(), log.name());
+  std::erase_if(taken_, [&](const Found& found) { return found.log == &log; });
+  for (int i = 0; i < joined.shards_size(); ++i) {
+    if (!joined.shards(i).from_disk()) {  // The other drives have been judged already.
+      for (Found& other : taken_) other.control.mutable_shards(i)->set_from_disk(false);
+    }
+    held.control.mutable_shards(i)->set_from_disk(true);
+    Merge(*joined.mutable_shards(i), held.control.shards(i));
+  }
+  taken_.push_back({&log, std::move(held.control), held.listings.size()});
+  hooks_.rejoin(joined);
+  log.BeginReturn();
+  disk_.Readmit(log, std::move(held.listings));
+  log.EndReturn();
+}
+
+void DiskLabels::CountHeld() {
+  uint64_t drives = 0, replicas = 0;
+  for (const Drive& drive : drives_) {
+    drives += drive.log->away() && !on_recovered_ ? 1 : 0;
+    replicas += drive.held ? drive.held->listings.size() : 0;
+  }
+  logs_.front()->counters().held_drives = drives;
+  logs_.front()->counters().held_replicas = replicas;
+}
+
+kept::Control DiskLabels::LabelFor(const storage::DiskLog& log, kept::Control control) const {
+  const auto found = std::ranges::find(taken_, &log, &Found::log);
+  for (int i = 0; found != taken_.end() && i < control.shards_size(); ++i)
+    HoldBack(*control.mutable_shards(i), found->control.shards(i));
+  return control;
 }
 
 // The shards' state is taken first. So the label names nothing that was dropped before the leases in that.
 void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
-  while (!recent_.empty() && recent_.front().first + kMaxBehind < loop_.Now()) recent_.pop_front();
   const kept::Control control = hooks_.control();
-  kept::Control& oldest = recent_.emplace_back(loop_.Now(), control).second;
-  for (storage::DiskLog* log : logs_) {
-    kept::Control label = control;
-    const auto found = std::ranges::find(taken_, log, &Found::log);
-    for (int i = 0; found != taken_.end() && i < label.shards_size(); ++i) {
-      HoldBack(*label.mutable_shards(i), found->control.shards(i));
-      if (LastLeaseOf(label.shards(i)) < LastLeaseOf(oldest.shards(i)))
-        *oldest.mutable_shards(i) = label.shards(i);
-    }
-    disk_.WriteLabel(*log, last_number_, label.SerializeAsString());
+  for (Drive& drive : drives_) {
+    if (drive.log->away()) continue;
+    kept::Control label = LabelFor(*drive.log, control);
+    disk_.WriteLabel(*drive.log, last_number_, label.SerializeAsString());
+    for (kept::Shard& shard : *label.mutable_shards()) shard.clear_mark();
+    // One that takes no labels need hold nothing back if nothing rests on its last.
+    if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.durable = label;
+    if (!drive.begun) drive.begun.emplace(last_number_, std::move(label));
   }
-  for (kept::Shard& shard : *oldest.mutable_shards()) shard.clear_mark();
 }
 
+// A drive that takes no labels, or is held, stays at its last for as long as it has replicas.
 void DiskLabels::ReportOldest() {
-  std::optional<uint64_t> furthest_behind;
-  for (const storage::DiskLog* log : logs_) {
-    const uint64_t behind = last_number_ - std::max(log->labelled(), first_number_ - 1);
-    if (behind <= recent_.size()) furthest_behind = std::max(behind, furthest_behind.value_or(0));
+  for (Drive& drive : drives_) {
+    if (drive.begun && drive.log->labelled() >= drive.begun->first)
+      drive.durable = std::exchange(drive.begun, std::nullopt)->second;
   }
-  if (furthest_behind == recent_.size()) return;  // What was last reported still holds.
-  next_report_ = loop_.Now() + kLabelEvery;       // Each costs a report on every shard.
-  hooks_.labelled(furthest_behind ? &recent_[recent_.size() - 1 - *furthest_behind].second : nullptr);
+  if (loop_.Now() < next_report_) return;
+  std::optional<kept::Control> oldest;
+  for (const Drive& drive : drives_) {
+    if (drive.held && drive.held->listings.empty()) continue;
+    if (!drive.durable || (oldest && !AreOfOnePool(*oldest, *drive.durable)))
+      return;  // The last report holds.
+    if (!oldest) oldest = drive.durable;
+    for (int i = 0; i < oldest->shards_size(); ++i) {
+      if (LastLeaseOf(drive.durable->shards(i)) < LastLeaseOf(oldest->shards(i)))
+        *oldest->mutable_shards(i) = drive.durable->shards(i);
+    }
+  }
+  next_report_ = loop_.Now() + kLabelEvery;  // Each costs a report on every shard.
+  hooks_.labelled(oldest ? &*oldest : nullptr);
 }
 
 void DiskLabels::Close(std::function<void(bool)> done) {
   on_recovered_ = nullptr;
   for (storage::DiskLog* log : logs_) log->Close();
+  std::vector<storage::DiskLog*> awaited;
+  std::ranges::copy_if(logs_, std::back_inserter(awaited), [](auto* log) { return !log->away(); });
   if (next_label_ != kNever) Write();
-  AwaitLast(std::move(done), loop_.Now() + kAwaitLastLabelFor);
+  AwaitLast(std::move(awaited), std::move(done), loop_.Now() + kAwaitLastLabelFor);
 }
 
-void DiskLabels::AwaitLast(std::function<void(bool)> done, Time until) {
+void DiskLabels::AwaitLast(std::vector<storage::DiskLog*> awaited, std::function<void(bool)> done,
+                           Time until) {
   const bool answered =
-      std::ranges::all_of(logs_, [&](auto* log) { return log->label_tried() == last_number_; });
+      std::ranges::all_of(awaited, [&](auto* log) { return log->label_tried() == last_number_; });
   timer_->Cancel();
-  if (answered || loop_.Now() >= until)
-    return done(answered && std::ranges::none_of(logs_, &storage::DiskLog::recovering));
-  timer_->Set(loop_.Now() + 2ms, [this, done = std::move(done), until] { AwaitLast(done, until); });
+  if (answered || loop_.Now() >= until) return done(answered && awaited.size() == logs_.size());
+  timer_->Set(loop_.Now() + 2ms, [this, awaited = std::move(awaited), done = std::move(done), until] {
+    AwaitLast(awaited, done, until);
+  });
 }
 
 }  // namespace rangewell::node

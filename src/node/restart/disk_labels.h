@@ -4,13 +4,15 @@
 // as kept memory does. A node that starts from labels alone is a new incarnation. It serves nothing until
 // each shard's owner has judged each label, and had it drop what tombstones end. So does a node with kept
 // memory, if a drive is not as it left it.
+//
+// A drive that has not answered for a lease is *held*: its replicas leave the store, and are kept here with
+// the label that it would then have been given. When it answers, it is judged as if it had just been put in.
 #pragma once
-
-#include <deque>
 
 #include "io/loop.h"
 #include "node/restart/kept.pb.h"
 #include "node/store.h"
+#include "storage/disk/format.h"
 
 namespace rangewell::node {
 
@@ -19,8 +21,10 @@ class DiskLabels {
  public:
   struct Hooks {
     std::function<kept::Control()> control;  // The node's, now.
-    // Is given that of the oldest label on any drive that takes labels, or null if none does.
+    // Is given, for each shard, the state in the oldest label that any replica rests on.
     std::function<void(const kept::Control*)> labelled;
+    // Ends the node's leases, and has it attach again with this state of its shards.
+    std::function<void(const kept::Control&)> rejoin;
   };
   DiskLabels(io::Loop& loop, Store::Disk& disk, Hooks hooks);
 
@@ -44,23 +48,40 @@ class DiskLabels {
  private:
   struct Found {
     storage::DiskLog* log = nullptr;
-    uint64_t number = 0;
     kept::Control control = {};
     size_t replicas = 0;
+    bool kept = false;     // As in storage::Scanned.
     bool refused = false;  // In any shard.
   };
 
+  struct Held {
+    kept::Control control;
+    std::vector<storage::Listing> listings = {};
+  };
+  struct Drive {
+    storage::DiskLog* log = nullptr;
+    // Without their marks, a label of this run that is durable, and one that was begun with that number.
+    std::optional<kept::Control> durable = {};
+    std::optional<std::pair<uint64_t, kept::Control>> begun = {};
+    std::optional<Held> held = {};
+  };
+
   void Tick();
+  void Watch(Drive& drive, Duration still);
+  void TakeBack(Drive& drive);
+  void CountHeld();
+  kept::Control LabelFor(const storage::DiskLog& log, kept::Control control) const;
   void EndRecovery();
   void TakeFound(uint64_t pool_id, int shard_count);
   void Write();
   void ReportOldest();
-  void AwaitLast(std::function<void(bool)> done, Time until);
+  void AwaitLast(std::vector<storage::DiskLog*> awaited, std::function<void(bool)> done, Time until);
 
   io::Loop& loop_;
   Store::Disk& disk_;
   const Hooks hooks_;
   const std::vector<storage::DiskLog*> logs_;
+  std::vector<Drive> drives_;  // One for each.
   const std::unique_ptr<io::Timer> timer_;
   io::Callback on_recovered_;
   size_t scanned_ = 0;
@@ -71,7 +92,6 @@ class DiskLabels {
   uint64_t last_number_ = 0;
   Time next_label_ = kNever;  // Even if nothing is saved.
   Time next_report_ = kLongAgo;
-  std::deque<std::pair<Time, kept::Control>> recent_;  // Of the last labels, without the marks.
 };
 
 }  // namespace rangewell::node

@@ -15,8 +15,8 @@ namespace rangewell::node {
 // The index, and then the slabs that it lists. None of them is ever written again.
 using KeptMemory = std::vector<io::Descriptor>;
 
-// Nothing may use the store meanwhile, or afterwards. `advertise` is the node's address.
-Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const std::string& advertise,
+// It empties the store, which nothing may use meanwhile, or afterwards. `advertise` is the node's address.
+Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::string& advertise,
                               kept::Control control);
 
 struct Restored {

@@ -6,6 +6,7 @@
 #include "node/restart/index_file.h"
 #include "node/restart/kept_memory.h"
 #include "node/restart/placing.h"
+#include "node/store_disk.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -79,6 +80,10 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   }
   store.SetShardCount(header.control().shards_size());
   store.SetIncarnation(header.control().incarnation());
+  std::vector<storage::KeptLabel> labels;
+  for (const kept::Header::Label& label : header.labels())
+    labels.push_back({label.drive(), label.durable_run(), label.durable_number(), label.frame()});
+  if (store.disk() != nullptr) store.disk()->ExpectLabels(std::move(labels));
   KeptSlabs slabs = SlabsOf(header, std::span(memory).subspan(1));
 
   std::deque<KeptReplica> replicas;

@@ -32,10 +32,47 @@ void Describe(const Holding& holding, const StoredObject& object, const storage:
 
 }  // namespace
 
-Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const std::string& advertise,
+// The index is about as large as the records, and a node's limit has no room for both. Only whole pages of
+// the heap can be given back, so records go in the order of their addresses, and the trees among them go
+// first.
+void Store::Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&)> visit) {
+  constexpr uint64_t kTrimsPerCapacity = 128;
+  std::lock_guard lock(mutex_);
+  surrendered_ = true;
+  std::vector<std::pair<uintptr_t, Replica*>> by_address;
+  by_address.reserve(index_.size());
+  index_.ForEach([&](Replica& replica) {
+    const auto record = reinterpret_cast<uintptr_t>(&replica);
+    const auto tables = replica.memory != nullptr ? reinterpret_cast<uintptr_t>(replica.memory) : record;
+    by_address.emplace_back(std::min(record, tables), &replica);
+  });
+  std::ranges::sort(by_address);
+  index_.Forget();
+  memory_.ForgetOccupants();
+  uint64_t untrimmed = 0;
+  for (const auto& [address, replica] : by_address) {
+    if (replica->memory != nullptr) visit(*replica, *memory_.Open(*replica));
+    untrimmed += replica->overhead;
+    if (const Pin object = Unlist(*replica, ReplicaEvent::kEvicted)) object->ReleasePages();
+    if (untrimmed < std::max(4 * kMiB, capacity() / kTrimsPerCapacity)) continue;
+    hooks_.trim_heap();
+    untrimmed = 0;
+  }
+}
+
+Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::string& advertise,
                               kept::Control control) {
   kept::Header header;
-  if (store.disk() != nullptr) store.disk()->tier().Stop();
+  if (store.disk() != nullptr) {
+    store.disk()->tier().Stop();
+    for (storage::KeptLabel& each : store.disk()->LabelsToKeep()) {
+      kept::Header::Label& label = *header.add_labels();
+      label.set_drive(each.drive);
+      label.set_durable_run(each.durable_run);
+      label.set_durable_number(each.durable_number);
+      label.set_frame(std::move(each.frame));
+    }
+  }
   // Their puts have not been acknowledged. As failures, they are made good if another holder has committed.
   if (store.stats().unpublished > 0) {
     ForEachHolding(store, [&](const Holding& holding) {
@@ -57,8 +94,9 @@ Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const s
   header.set_slab_bytes(arena.slab_bytes());
   *header.mutable_control() = std::move(control);
 
+  IndexWriter index;  // It gets a descriptor before any slab does.
   KeptMemory memory(1);
-  for (storage::Arena::SlabMemory& used : arena.SlabsInUse()) {
+  for (storage::Arena::SlabMemory& used : arena.TakeSlabsInUse()) {
     kept::Header::Slab& slab = *header.add_slabs();
     slab.set_index(static_cast<uint32_t>(used.index));
     slab.set_bytes(used.bytes);
@@ -66,14 +104,11 @@ Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const s
     memory.push_back(std::move(used.descriptor));
   }
 
-  IndexWriter index;
   index.Add(header);
   kept::Replica replica;
-  ForEachHolding(store, [&](const Holding& holding) {
-    const Pin object = store.Peek(holding.version);
-    if (!object) return;
-    Describe(holding, *object, arena, replica);
-    replica.set_followers(store.AgeOf(holding.version).followers);
+  store.Surrender([&](const Replica& record, const StoredObject& object) {
+    Describe(record.ToHolding(), object, arena, replica);
+    replica.set_followers(record.followers);
     index.Add(replica);
   });
   Result<io::Descriptor> file = index.Finish();

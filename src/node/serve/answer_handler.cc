@@ -43,10 +43,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
                                       : on_disk ? on_disk->name_space
                                                 : NamespaceOf(relay->options().key);
   if (!grant.AllowsReadingIn(name_space)) return {wire::MISS};
-  if (on_disk && on_disk->log.stalled()) {
-    store.ReportDamage(version);
-    return {wire::MISS};
-  }
+  if (on_disk && !on_disk->log.Serves(now)) return {wire::NO_LEASE};
   const Parts& parts = replica ? replica->parts() : on_disk ? on_disk->manifest->parts() : relay->parts();
   auto extents = wire::DecodeExtents(read, parts.object_size());
   if (!extents) return {wire::INVALID};

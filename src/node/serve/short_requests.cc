@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/disk/disk_log.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -20,6 +21,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   const wire::Answer lease = CheckLease(store, version, now);
   const Age age = store.AgeOf(version);
   const Store::Opened object = lease != wire::MISS ? store.Open(version, Store::kNoUse) : Store::Opened();
+  if (object.on_disk && !object.on_disk->log.Serves(now)) return wire::ResponseMessage(wire::NO_LEASE);
   if (object && !object.ManifestIntact()) {
     ++traffic.corrupt_copies;
     spdlog::error(

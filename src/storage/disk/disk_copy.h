@@ -43,6 +43,7 @@ struct DiskCopy {
   uint32_t manifest_checksum = 0;  // As in StoredObject.
   std::vector<Fragment> fragments = {};
   ListingId id = {};
+  std::vector<ListingId> moved_from = {};  // As in a Listing.
 
   bool ManifestIntact() const { return manifest_checksum == ChecksumOf(*manifest); }
 };
@@ -54,6 +55,8 @@ struct DiskCounters {
   std::atomic<uint64_t> bytes_read = 0;     // The same.
   std::atomic<uint64_t> errors = 0;         // Reads and writes that failed, and reads that failed a check.
   std::atomic<uint64_t> unlabelled = 0;     // Objects that have been saved since their drives' last labels.
+  std::atomic<uint64_t> held_drives = 0;    // Those that do not answer,
+  std::atomic<uint64_t> held_replicas = 0;  // and the replicas that they are known to have.
   Histogram read_waits;
 };
 

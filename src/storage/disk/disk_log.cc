@@ -10,11 +10,6 @@ namespace {
 // Reads share the drive with these, and its thread with the copying.
 constexpr size_t kBlocksPerWrite = 256;
 constexpr size_t kMaxWritesAtOnce = 4;
-// A read fails if any of its requests is refused. With one limit for all, the drive would work only for reads
-// that fail (journal/bugs/disk-reads-all-busy.md).
-constexpr uint64_t kReadAheadBelow = 32 * kMiB;
-constexpr uint64_t kBeginReadsUpTo = 96 * kMiB;
-constexpr uint64_t kMaxBytesBeingRead = 128 * kMiB;
 constexpr Duration kRestAfterFailure = 10s;
 
 // Copies blocks of an object as the format has them.
@@ -44,6 +39,7 @@ DiskLog::DiskLog(std::shared_ptr<Drive> drive, uint64_t log_id, double writes_pe
       run_(log_id),
       geometry_(Geometry::For(drive->size(), log_id)),
       wear_(writes_per_day * static_cast<double>(drive->size()), owner.Now()),
+      rereads_(*drive, [this] { NoteAnswer(); }),
       drive_(std::move(drive)) {}
 
 // Its record and manifest stay in memory, so an object that is not much larger than they are gains nothing.
@@ -55,15 +51,17 @@ bool DiskLog::Accepts(const Replica& replica, const Manifest& manifest) {
          wear_.Allows(bytes, replica.reads() != nullptr, owner_.Now());
 }
 
-void DiskLog::Recover(std::function<void(Scanned)> done) {
+void DiskLog::Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> done) {
   recovering_ = true;
   ScanDrive(
-      *drive_, [this] { still_ = 0; },
+      *drive_, rereads_, std::move(kept), [this] { NoteProgress(); },
       [this, done = std::move(done)](Scanned found) {
         if (found.label) {
           geometry_.log_id = found.label->log_id;
           label_slot_ = 1 - found.label_slot;
           segments_begun_ = found.segments_begun;
+          last_stored_ = found.label->number;
+          durable_ = {id(), found.label->run, last_stored_};
         }
         done(std::move(found));
         recovering_ = false;
@@ -106,8 +104,15 @@ void DiskLog::BeginSegment() {
     next_block_ = error == 0 ? 1 : 0;
     if (error != 0) owner_.Saved(std::exchange(current_, nullptr)->job, false);
   };
-  WriteFrame(geometry_.OffsetOf(sequence, 1), EncodeSegmentStart(geometry_, {sequence, run_}),
-             reused ? FlushAnd(begun) : begun);
+  const Drive::Done start = [this, sequence, reused, begun](int error) {
+    if (error != 0) return begun(error);
+    moves_unflushed_ = false;
+    WriteFrame(geometry_.OffsetOf(sequence, 1), EncodeSegmentStart(geometry_, {sequence, run_}),
+               reused ? FlushAnd(begun) : begun);
+  };
+  if (!moves_unflushed_) return start(0);
+  // What was moved must be durable, with its summary, before its old place is given up.
+  Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = FlushAnd(start)}));
 }
 
 bool DiskLog::TakeNext() {
@@ -115,8 +120,17 @@ bool DiskLog::TakeNext() {
   std::optional<Job> job = owner_.NextToSave(*this);
   if (!job) return false;
   idle_ = false;
+  if (job->from) NoteMove(*job->from, *job->copy);
   current_ = std::make_shared<Saving>(Saving{std::move(*job)});
   return true;
+}
+
+// The drive's label names the first of them, and any that is on its way names one of the last.
+void DiskLog::NoteMove(const DiskCopy& from, DiskCopy& copy) const {
+  const bool labelled = from.id.run == run_ ? from.id.serial < saves_labelled_ : labelled_ != 0;
+  if (labelled) copy.moved_from.clear();
+  if (copy.moved_from.size() == kMaxMovedFrom) copy.moved_from.erase(copy.moved_from.begin() + 1);
+  copy.moved_from.push_back(from.id);
 }
 
 // Says whether it stopped because the segment is full.
@@ -137,7 +151,8 @@ uint64_t DiskLog::BlocksLeftInSegment() const {
 }
 
 size_t DiskLog::SummaryBytesOf(const Job& job) {
-  return SummaryBytesFor(job.holding, *job.copy->manifest, job.copy->fragments.size() + 1);
+  return SummaryBytesFor(job.holding, *job.copy->manifest,
+                         job.copy->fragments.size() + 1 + job.copy->moved_from.size());
 }
 
 void DiskLog::CopySome(Write& write, size_t most) {
@@ -161,7 +176,8 @@ void DiskLog::CopySome(Write& write, size_t most) {
   write.blocks += blocks;
   write.objects.emplace_back(current_, blocks == left);
   if (blocks < left) return;
-  summary_bytes_ += SummaryBytesFor(current_->job.holding, *copy.manifest, copy.fragments.size());
+  summary_bytes_ +=
+      SummaryBytesFor(current_->job.holding, *copy.manifest, copy.fragments.size() + copy.moved_from.size());
   current_.reset();
 }
 
@@ -190,17 +206,31 @@ void DiskLog::WriteSummary(Drive::Done then) {
 void DiskLog::WriteLabel(const std::function<Label()>& make) {
   const uint64_t saves = saves_;
   drive_->Post([this, saves, label = make()]() mutable {
-    if (recovering_) return void(label_tried_ = label.number);
+    if (label.number < last_asked_) return;  // Callbacks run in any order.
+    last_asked_ = label.number;
+    last_control_ = label.control;
     next_label_ = std::move(label);
     saves_in_next_label_ = saves;
     ContinueLabels();
   });
 }
 
+std::optional<KeptLabel> DiskLog::LabelToKeep(LiveSet live) const {
+  if (away() || last_asked_ == 0 || durable_.durable_number == 0) return std::nullopt;
+  const std::optional<BlockBuffer> frame =
+      EncodeLabel(geometry_, {.control = last_control_, .live = std::move(live), .run = run_});
+  if (!frame) return std::nullopt;
+  KeptLabel kept = durable_;
+  kept.frame.assign(reinterpret_cast<const char*>(frame->bytes().data()), frame->bytes().size());
+  return kept;
+}
+
 void DiskLog::ContinueLabels() {
   if (!next_label_ || std::exchange(labelling_, true)) return;
   const auto label = std::make_shared<Label>(*std::exchange(next_label_, std::nullopt));
   const Drive::Done end = std::bind_front(&DiskLog::EndLabel, this, label->number, saves_in_next_label_);
+  label->number = last_stored_ = std::max(label->number, last_stored_ + 1);
+  label->run = run_;
   const Drive::Done write = FlushAnd([this, label, end](int error) {
     if (error != 0) return end(error);
     std::optional<BlockBuffer> frame = EncodeLabel(geometry_, *label);
@@ -219,6 +249,7 @@ void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {
   if (error == 0) {
     label_slot_ = 1 - label_slot_;
     labelled_ = number;
+    durable_ = {id(), run_, last_stored_};
     counters_.unlabelled -= saves - saves_labelled_.exchange(saves);
   } else {
     summarized_ = 0;
@@ -287,75 +318,14 @@ void DiskLog::Retire() {
       DiskCopy& copy = *saving->job.copy;
       copy.id = {run_, saves_};
       if (!saving->failed)
-        summary_.push_back({std::move(saving->job.holding), copy.manifest, copy.fragments, copy.id});
+        summary_.push_back(
+            {std::move(saving->job.holding), copy.manifest, copy.fragments, copy.id, copy.moved_from});
+      moves_unflushed_ |= saving->job.from != nullptr;
       ++counters_.unlabelled;
       owner_.Saved(saving->job, !saving->failed);
       ++saves_;
     }
     if (write->then) write->then(error);
-  }
-}
-
-bool DiskLog::has_room_to_read_ahead() const { return bytes_being_read_ < kReadAheadBelow; }
-
-bool DiskLog::overloaded(bool read_has_begun) const {
-  return bytes_being_read_ > (read_has_begun ? kMaxBytesBeingRead : kBeginReadsUpTo);
-}
-
-void DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
-                   std::function<void(bool)> done) {
-  uint64_t bytes = 0;
-  for (const Drive::Transfer& transfer : transfers) bytes += transfer.bytes.size();
-  bytes_being_read_ += bytes;
-  counters_.bytes_read += bytes;
-  std::unique_lock lock(reads_mutex_);
-  const uint64_t number = ++last_read_;
-  reads_.emplace(number, Reading{std::move(copy), std::move(done)});
-  lock.unlock();
-  drive_->Submit(std::move(transfers),
-                 [this, number, check = std::move(check), bytes, began = owner_.Now()](int error) {
-                   bytes_being_read_ -= bytes;
-                   counters_.read_waits.Add(owner_.Now() - began);
-                   EndRead(number, error, check);
-                 });
-}
-
-void DiskLog::EndRead(uint64_t number, int error, const std::function<bool()>& check) {
-  std::unique_lock lock(reads_mutex_);
-  still_ = 0;
-  const bool was_stalled = stalled_.exchange(false);
-  const auto reading = reads_.extract(number);
-  lock.unlock();
-  if (was_stalled) spdlog::info("{} answers again", name());
-  if (!reading) return;
-  const auto& [copy, done] = reading.mapped();
-  if (!StillHas(*copy)) return done(false);
-  if (error == 0 && check()) return done(true);
-  ++counters_.errors;
-  spdlog::error("version {} is dropped, since it {} {}", copy->version.ToString(),
-                error != 0 ? "cannot be read from" : "is damaged on", drive_->name());
-  owner_.Unreadable(*copy);
-  done(false);
-}
-
-int DiskLog::CountStill() {
-  std::lock_guard lock(reads_mutex_);
-  return still_ = recovering_ || stalled_ || !reads_.empty() ? still_ + 1 : 0;
-}
-
-void DiskLog::GiveUpReads() {
-  std::unique_lock lock(reads_mutex_);
-  if (reads_.empty()) return;
-  const bool was_stalled = stalled_.exchange(true);
-  const auto given_up = std::exchange(reads_, {});
-  lock.unlock();
-  if (!was_stalled)
-    spdlog::error("{} has stalled. Until it answers, each of its objects that is asked for is dropped",
-                  name());
-  for (const auto& [number, reading] : given_up) {
-    ++counters_.errors;
-    owner_.Unreadable(*reading.copy);
-    reading.done(false);
   }
 }
 

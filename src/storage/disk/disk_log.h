@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "storage/disk/disk_copy.h"
 #include "storage/disk/scan.h"
@@ -24,7 +25,7 @@ class DiskLog {
     DiskPin from = nullptr;  // If it is moved from this drive's oldest segments, and not saved from memory.
   };
 
-  // The log calls it from the drive's callbacks, and Unreadable from GiveUpReads too.
+  // The log calls it from the drive's callbacks.
   class Owner {
    public:
     virtual ~Owner() = default;
@@ -37,6 +38,7 @@ class DiskLog {
     virtual void Saved(const Job& job, bool succeeded) = 0;
     // Some objects are no longer among those that the log StillHas.
     virtual void SegmentReused(DiskLog& log, const Version& for_version) = 0;
+    // It has failed its checksums, or lies in bad blocks of a drive that can otherwise be read.
     virtual void Unreadable(const DiskCopy& copy) = 0;
   };
 
@@ -48,14 +50,19 @@ class DiskLog {
 
   // The rest are for any thread.
   // Before anything is saved. The log goes on from where the drive's last one ended, and not from its start.
-  void Recover(std::function<void(Scanned)> done);
+  void Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> done);
   bool recovering() const { return recovering_; }
+  void NoteProgress() { still_ = 0; }  // For `done`, if it takes long.
+  // Random, and the same in every run, once the drive has been read. Copies of a drive share it.
+  uint64_t id() const { return geometry_.log_id; }
   void Wake();
   // It then takes no object. That is also so for a while after a failed write.
-  bool resting() const { return recovering_ || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
+  bool resting() const { return away() || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
   // Makes all that has been saved durable, and then the label. One that is still waiting for the drive is
-  // skipped.
+  // skipped, as is one that a higher number has overtaken.
   void WriteLabel(const std::function<Label()>& make);
+  // Once it has stopped. Its last label, with these objects, if it has been given one.
+  std::optional<KeptLabel> LabelToKeep(LiveSet live) const;
   uint64_t labelled() const { return labelled_; }  // The number of the last that this run has made durable,
   uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
   bool has_unlabelled() const { return saves_labelled_ < saves_; }
@@ -74,18 +81,30 @@ class DiskLog {
   }
 
   // Reads blocks. `check` is then called if they were read and are still the object's, and says whether they
-  // are right. `done` says whether all that was so. The owner has heard of it if not.
+  // are right. `done` says whether all that was so. The owner has heard of it if they are wrong.
+  // If they could not be read, the log goes on trying by itself.
   void Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
             std::function<void(bool)> done);
   // As more is waiting to be read, first nothing should be read ahead, then no further read should begin, and
   // last no further request of a read that has begun.
   bool has_room_to_read_ahead() const;
   bool overloaded(bool read_has_begun) const;
-  // For one thread. Says how many calls in a row have found reads waiting, and none ended since the last.
+  // For one thread, a few times a second. It has failed reads tried again. Says how many calls in a row have
+  // found reads waiting or failing, and none succeed since the last.
   int CountStill();
-  // Fails the reads that are waiting. The drive is then stalled until one of them ends after all.
+  // Fails the reads that are waiting. The drive is then stalled until a read succeeds.
   void GiveUpReads();
   bool stalled() const { return stalled_; }
+
+  // While the node holds the drive's replicas apart, nothing is saved to it, and it keeps its label.
+  void Hold() { held_ = true; }
+  // Once the node's leases have ended, and before it lists those replicas again.
+  void BeginReturn() { returned_at_ = owner_.Now(); }
+  void EndReturn() { held_ = false, Wake(); }
+  bool away() const { return recovering_ || held_; }  // In this order, since a late scan leads to a hold.
+  // For a reader that had not yet looked at its lease when it `asked`.
+  bool Serves(Time asked) const { return !stalled_ && returned_at_.load() < asked; }
+  DiskCounters& counters() { return counters_; }
   void Post(std::function<void()> callback) { drive_->Post(std::move(callback)); }
 
  private:
@@ -105,10 +124,6 @@ class DiskLog {
     std::optional<int> error = {};            // Once it has ended.
     Drive::Done then = {};                    // Once those before it have too.
   };
-  struct Reading {
-    DiskPin copy;
-    std::function<void(bool)> done;
-  };
 
   void Pump();
   void BeginSegment();
@@ -121,19 +136,26 @@ class DiskLog {
   void WriteSummary(Drive::Done then = {});
   void ContinueLabels();
   void EndLabel(uint64_t number, uint64_t saves, int error);
+  void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
   void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
   Drive::Done FlushAnd(Drive::Done then);
   void NoteWriteError(int error);
   void Submit(const std::shared_ptr<Write>& write);
   void Retire();
-  void EndRead(uint64_t number, int error, const std::function<bool()>& check);
+  bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
+  void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+              int error);
+  void NoteAnswer();
 
   Owner& owner_;
   DiskCounters& counters_;
   const uint64_t run_;
-  Geometry geometry_;  // Only its `log_id` changes, which only the drive's callbacks use.
+  Geometry geometry_;  // Only its `log_id` changes, while it is recovering.
   std::atomic<bool> recovering_ = false;
   std::atomic<bool> stalled_ = false;
+  std::atomic<bool> failing_ = false;  // There are objects to be read again.
+  std::atomic<bool> held_ = false;
+  std::atomic<Time> returned_at_ = kLongAgo;
   std::atomic<bool> closed_ = false;
   std::atomic<uint64_t> saves_ = 0;  // Those whose end the owner has heard of.
   std::atomic<uint64_t> saves_labelled_ = 0;
@@ -147,7 +169,7 @@ class DiskLog {
   std::atomic<int> still_ = 0;
 
   std::mutex reads_mutex_;  // Guards the next two, and changes of `stalled_`.
-  std::map<uint64_t, Reading> reads_;
+  std::map<uint64_t, std::function<void(bool)>> reads_;
   uint64_t last_read_ = 0;
 
   // Only the drive's callbacks use these.
@@ -162,7 +184,14 @@ class DiskLog {
   uint64_t saves_in_next_label_ = 0;
   std::optional<Label> next_label_;
   bool labelling_ = false;
-  int label_slot_ = 0;  // For the next.
+  int label_slot_ = 0;        // For the next.
+  uint64_t last_asked_ = 0;   // The number of the last label that it was given,
+  std::string last_control_;  // and what was in that.
+  uint64_t last_stored_ = 0;  // The number on the drive is higher, if the drive came with a higher one.
+  KeptLabel durable_;         // Without a frame.
+  bool moves_unflushed_ = false;
+  std::set<Version> suspects_;  // Those that are being read again.
+  Rereads rereads_;
 
   const std::shared_ptr<Drive> drive_;
 };

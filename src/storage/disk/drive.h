@@ -1,6 +1,7 @@
 // The one seam between the disk tier and a device. Tests have a drive that they can stall, fail and corrupt.
 #pragma once
 
+#include <cerrno>
 #include <functional>
 #include <memory>
 #include <string>
@@ -46,6 +47,7 @@ class Drive {
   };
   // Is given 0, or the errno of one transfer that failed.
   using Done = std::function<void(int error)>;
+  static constexpr int kCutShort = ENODATA;  // The drive works, but has nothing at that place any more.
 
   virtual ~Drive() = default;  // Waits for the transfers that have begun.
 

@@ -73,7 +73,10 @@ std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& 
                                  static_cast<uint32_t>(fragment.blocks())});
     blocks += fragment.blocks();
   }
-  if (blocks != BlocksOf(listing.manifest->parts())) return std::nullopt;
+  if (blocks != BlocksOf(listing.manifest->parts()) ||
+      static_cast<size_t>(object.moved_from_size()) > kMaxMovedFrom)
+    return std::nullopt;
+  for (const auto& id : object.moved_from()) listing.moved_from.push_back({id.run(), id.serial()});
   listing.holding = {.key = object.key(),
                      .key_hash = StableHash(object.key()),
                      .version = {object.version_high(), object.version_low()},
@@ -123,6 +126,7 @@ std::optional<BlockBuffer> EncodeLabel(const Geometry& geometry, const Label& la
   stored.set_segment_blocks(geometry.segment_blocks);
   stored.set_segment_count(geometry.segment_count);
   stored.set_number(label.number);
+  stored.set_run(label.run);
   stored.set_control(label.control);
   const size_t limit = geometry.label_blocks * kBlockBytes - sizeof(Trailer);
   size_t used = stored.ByteSizeLong();
@@ -149,7 +153,7 @@ std::optional<Label> DecodeLabel(ConstBuffer frame, const Geometry& geometry) {
   for (disk::Label::Run& run : std::views::reverse(*stored.mutable_runs()))
     runs.push_back({run.id(), run.first_byte(), std::move(*run.mutable_bits())});
   return Label{stored.number(), std::move(*stored.mutable_control()), LiveSet(std::move(runs)),
-               stored.log_id()};
+               stored.log_id(), stored.run()};
 }
 
 BlockBuffer EncodeSegmentStart(const Geometry& geometry, const SegmentStart& start) {
@@ -162,15 +166,15 @@ std::optional<SegmentStart> DecodeSegmentStart(ConstBuffer frame, const Geometry
   return ours ? std::optional(SegmentStart{start.sequence(), start.run()}) : std::nullopt;
 }
 
-size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t fragments) {
-  return 96 + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() + 24 * fragments;
+size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t places) {
+  return 96 + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() + 24 * places;
 }
 
 BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
                           std::span<const Listing> listings) {
   disk::Summary summary;
   *summary.mutable_start() = StartOf(geometry, start);
-  for (const auto& [holding, manifest, fragments, id] : listings) {
+  for (const auto& [holding, manifest, fragments, id, moved_from] : listings) {
     disk::Summary::Object& object = *summary.add_objects();
     object.set_serial(id.serial);
     object.set_key(holding.key);
@@ -188,6 +192,11 @@ BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
       added.set_sequence(fragment.sequence);
       added.set_block(fragment.block);
       added.set_blocks(fragment.blocks);
+    }
+    for (const ListingId& earlier : moved_from) {
+      disk::Summary::ListingId& added = *object.add_moved_from();
+      added.set_run(earlier.run);
+      added.set_serial(earlier.serial);
     }
   }
   return Frame(summary.SerializeAsString());

@@ -52,7 +52,11 @@ struct Listing {
   Manifest::Ptr manifest;
   std::vector<Fragment> fragments;
   ListingId id = {};
+  // Earlier listings of the same replica, the oldest first. A label that names one of them stands for this
+  // one too, so a move need not wait for a label before the old place is reused.
+  std::vector<ListingId> moved_from = {};
 };
+inline constexpr size_t kMaxMovedFrom = 8;
 
 // What a node held on the drive at one moment, and how far it had then followed its pool. Nothing else on
 // the drive is believed.
@@ -61,6 +65,7 @@ struct Label {
   std::string control;  // The node's own.
   LiveSet live;
   uint64_t log_id = 0;  // Only of one that has been read.
+  uint64_t run = 0;     // As in a ListingId. Numbers repeat from one drive, or copy of one, to the next.
 };
 
 struct SegmentStart {
@@ -73,8 +78,8 @@ std::optional<BlockBuffer> EncodeLabel(const Geometry& geometry, const Label& la
 BlockBuffer EncodeSegmentStart(const Geometry& geometry, const SegmentStart& start);
 BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
                           std::span<const Listing> listings);
-// No less than a listing adds to a summary, if it has that many fragments.
-size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t fragments);
+// No less than a listing adds to a summary, if it has that many fragments and earlier listings.
+size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t places);
 inline constexpr size_t kEmptySummaryBytes = 64;
 
 // A drive may hold anything at all. Each of these is given bytes that end where a frame should, and gives

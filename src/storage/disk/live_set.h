@@ -12,6 +12,8 @@ namespace rangewell::storage {
 struct ListingId {
   uint64_t run = 0;     // Random, and new each time that a node opens the drive.
   uint64_t serial = 0;  // The objects that it had saved there before.
+
+  bool operator==(const ListingId&) const = default;
 };
 
 class LiveSet {

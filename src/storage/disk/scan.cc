@@ -1,6 +1,8 @@
 #include "storage/disk/scan.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 namespace rangewell::storage {
 namespace {
@@ -9,8 +11,11 @@ constexpr size_t kSegmentsAtOnce = 64;
 
 class Scan : public std::enable_shared_from_this<Scan> {
  public:
-  Scan(Drive& drive, std::function<void()> progress, std::function<void(Scanned)> done)
+  Scan(Drive& drive, Rereads& rereads, std::vector<KeptLabel> kept, std::function<void()> progress,
+       std::function<void(Scanned)> done)
       : drive_(drive),
+        rereads_(rereads),
+        kept_(std::move(kept)),
         progress_(std::move(progress)),
         done_(std::move(done)),
         geometry_(Geometry::For(drive.size(), /*log_id=*/0)) {}
@@ -22,20 +27,38 @@ class Scan : public std::enable_shared_from_this<Scan> {
       if (slot == 0) return ReadLabel(1);
       if (!found_.label) return done_({});
       geometry_.log_id = found_.label->log_id;
+      TakeKeptLabel();
       for (size_t i = 0; i < kSegmentsAtOnce; ++i) ReadNextSegment();
     });
   }
 
  private:
-  using OnRead = std::function<void(ConstBuffer)>;  // Is given nothing if the read failed.
+  using OnRead = std::function<void(ConstBuffer)>;  // Is given nothing if the blocks are bad.
+
+  // Any other label is from before the last that the earlier run knew of, or from a run elsewhere.
+  void TakeKeptLabel() {
+    Label& own = *found_.label;
+    for (const KeptLabel& kept : std::exchange(kept_, {})) {
+      std::optional<Label> label = DecodeLabel(std::as_bytes(std::span(kept.frame)), geometry_);
+      if (!label || kept.drive != own.log_id) continue;
+      const bool durable = own.run == kept.durable_run && own.number == kept.durable_number;
+      if (!durable && (own.run != label->run || own.number <= kept.durable_number)) continue;
+      own.control = std::move(label->control);
+      own.live = std::move(label->live);
+      found_.kept = true;
+    }
+  }
 
   void ReadBlocks(uint64_t end, uint64_t blocks, OnRead then) {
     const auto buffer = std::make_shared<BlockBuffer>(blocks);
-    drive_.Submit({{Drive::Transfer::kRead, end - blocks * kBlockBytes, buffer->bytes()}},
-                  [self = shared_from_this(), buffer, then = std::move(then)](int error) {
-                    self->progress_();
-                    then(error == 0 ? buffer->bytes() : Buffer());
-                  });
+    const Drive::Transfer read{Drive::Transfer::kRead, end - blocks * kBlockBytes, buffer->bytes()};
+    const Drive::Done ended = [self = shared_from_this(), buffer, then = std::move(then)](int error) {
+      self->progress_();
+      then(error == 0 ? buffer->bytes() : Buffer());
+    };
+    drive_.Submit({read}, [this, read, ended](int error) {
+      error == 0 || error == Drive::kCutShort ? ended(error) : rereads_.Add({read}, ended);
+    });
   }
 
   void ReadFrame(uint64_t end, uint64_t max_blocks, OnRead then) {
@@ -62,7 +85,9 @@ class Scan : public std::enable_shared_from_this<Scan> {
 
   void TakeSummary(ConstBuffer frame, const SegmentStart& start) {
     for (Listing& listing : DecodeSummary(frame, geometry_, start).value_or(std::vector<Listing>())) {
-      if (found_.label->live.Contains(listing.id)) found_.listings.push_back(std::move(listing));
+      const auto named = [&](const ListingId& id) { return found_.label->live.Contains(id); };
+      if (named(listing.id) || std::ranges::any_of(listing.moved_from, named))
+        found_.listings.push_back(std::move(listing));
     }
   }
 
@@ -75,10 +100,16 @@ class Scan : public std::enable_shared_from_this<Scan> {
       return begins(listing).first + geometry_.segment_count < found_.segments_begun;
     });
     std::ranges::sort(found_.listings, {}, begins);
+    // A moved copy is sure to be durable only once the one before it has been overwritten.
+    std::set<Version> seen;
+    std::erase_if(found_.listings,
+                  [&](const Listing& listing) { return !seen.insert(listing.holding.version).second; });
     done_(std::move(found_));
   }
 
   Drive& drive_;
+  Rereads& rereads_;
+  std::vector<KeptLabel> kept_;
   const std::function<void()> progress_;
   const std::function<void(Scanned)> done_;
   Geometry geometry_;
@@ -89,8 +120,9 @@ class Scan : public std::enable_shared_from_this<Scan> {
 
 }  // namespace
 
-void ScanDrive(Drive& drive, std::function<void()> progress, std::function<void(Scanned)> done) {
-  std::make_shared<Scan>(drive, std::move(progress), std::move(done))->ReadLabel(0);
+void ScanDrive(Drive& drive, Rereads& rereads, std::vector<KeptLabel> kept, std::function<void()> progress,
+               std::function<void(Scanned)> done) {
+  std::make_shared<Scan>(drive, rereads, std::move(kept), std::move(progress), std::move(done))->ReadLabel(0);
 }
 
 }  // namespace rangewell::storage

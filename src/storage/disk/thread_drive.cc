@@ -83,7 +83,7 @@ class ThreadDrive final : public Drive {
     const ssize_t moved = transfer.direction == Transfer::kRead
                               ? pread(number, transfer.bytes.data(), transfer.bytes.size(), offset)
                               : pwrite(number, transfer.bytes.data(), transfer.bytes.size(), offset);
-    return moved == std::ssize(transfer.bytes) ? 0 : moved < 0 ? errno : EIO;
+    return moved == std::ssize(transfer.bytes) ? 0 : moved < 0 ? errno : kCutShort;
   }
 
   const DriveFile file_;

@@ -131,7 +131,8 @@ class UringDrive final : public Drive {
     }
     --in_flight_;
     Batch& batch = *operation->batch;
-    if (static_cast<size_t>(result) != operation->buffer.iov_len) batch.error = result < 0 ? -result : EIO;
+    if (static_cast<size_t>(result) != operation->buffer.iov_len)
+      batch.error = result < 0 ? -result : kCutShort;
     if (++batch.ended == batch.operations.size()) finished_.splice(finished_.end(), running_, batch.place);
   }
 

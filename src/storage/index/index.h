@@ -27,6 +27,8 @@ class Index {
   // Null if that version is listed already.
   Replica* Add(Replica::Ptr replica);
   void Erase(Replica& replica);
+  // It lists none of them any more, but each must still be erased.
+  void Forget() { all_ = {}, shards_ = std::vector<ReplicaTree>(shards_.size()); }
 
   // There is one shard at first. A change passes over all replicas, so it is for a node that has few.
   void SetShardCount(size_t count);

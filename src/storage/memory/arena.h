@@ -88,7 +88,9 @@ class Arena {
     std::string audience;  // Its namespace.
     io::Descriptor descriptor;
   };
-  std::vector<SlabMemory> SlabsInUse() const;
+  // The arena keeps only its mappings, and nothing may be allocated afterwards. A slab that got private
+  // memory, for want of a descriptor, is copied if there is one now.
+  std::vector<SlabMemory> TakeSlabsInUse();
   // Freezes a slab that has never been used around that memory, and allocates its `used` pages, which are in
   // order. A frozen slab's free pages count as free, but cannot be allocated, and it is shown to no client.
   void Adopt(SlabMemory memory, std::span<const PageRun> used);
@@ -148,6 +150,7 @@ class Arena {
   Audience AudienceFor(std::string_view name_space) const;
   Buffer BytesOf(size_t slab) const;
   bool IsFrozen(size_t slab) const;
+  io::Descriptor CopyToNewMemory(size_t index, std::unique_lock<std::mutex>& lock);
   io::Descriptor Renew(size_t slab, const Audience& audience);
   Slab* BestFit(const Audience& audience, size_t count);
   PageRun Take(Slab& slab, size_t most);

@@ -30,14 +30,15 @@ void CopyUsedBytes(ConstBuffer from, Buffer to, std::span<const Extent> used) {
 
 }  // namespace
 
-std::vector<Arena::SlabMemory> Arena::SlabsInUse() const {
-  std::lock_guard lock(mutex_);
+std::vector<Arena::SlabMemory> Arena::TakeSlabsInUse() {
+  std::unique_lock lock(mutex_);
   std::vector<SlabMemory> found;
   for (size_t index = 0; index < slabs_.size(); ++index) {
-    const Slab& slab = slabs_[index];
+    Slab& slab = slabs_[index];
     if (slab.used == 0) continue;
-    if (io::Descriptor copy = slab.descriptor.Duplicate())
-      found.push_back({index, io::SealedSize(copy).value_or(0), slab.audience.name_space, std::move(copy)});
+    if (io::Descriptor memory = slab.descriptor ? std::move(slab.descriptor) : CopyToNewMemory(index, lock))
+      found.push_back(
+          {index, io::SealedSize(memory).value_or(0), slab.audience.name_space, std::move(memory)});
   }
   return found;
 }
@@ -81,11 +82,21 @@ bool Arena::ThawOne() {
   // Puts may be waiting for its free pages.
   const auto slab = std::ranges::min_element(
       slabs_, {}, [](const Slab& each) { return each.frozen ? each.used : SIZE_MAX; });
-  const size_t index = slab - slabs_.begin();
+  io::Descriptor memory = CopyToNewMemory(slab - slabs_.begin(), lock);
+  std::swap(slab->descriptor, memory);
+  slab->serial = ++last_serial_;
+  slab->frozen = false;
+  --frozen_slabs_;
+  lock.unlock();  // Closing the old descriptor frees its memory, which takes a while.
+  return true;
+}
+
+// It releases the lock meanwhile.
+io::Descriptor Arena::CopyToNewMemory(size_t index, std::unique_lock<std::mutex>& lock) {
   const Buffer place = BytesOf(index);
   std::vector<Extent> used;
   size_t next = 0;
-  for (const auto& [first, count] : slab->free.by_place()) {
+  for (const auto& [first, count] : slabs_[index].free.by_place()) {
     const auto offset = static_cast<size_t>(Address(first) - place.data());
     used.push_back({next, offset - next});
     next = offset + (size_t{count} << page_shift_);
@@ -101,12 +112,7 @@ bool Arena::ThawOne() {
   copy->MoveTo(place);
 
   lock.lock();
-  std::swap(slab->descriptor, memory);
-  slab->serial = ++last_serial_;
-  slab->frozen = false;
-  --frozen_slabs_;
-  lock.unlock();  // Closing the old descriptor frees its memory, which takes a while.
-  return true;
+  return memory;
 }
 
 }  // namespace rangewell::storage

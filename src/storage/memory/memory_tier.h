@@ -27,6 +27,11 @@ class MemoryTier {
   // The pages are free when the result and all other pins have gone. Until then the object *lingers*.
   Pin Erase(Replica& replica);
 
+  // Frees its lists of each slab's replicas, for a user that will only open and erase them from now on.
+  void ForgetOccupants() {
+    for (Occupants& slab : slabs_) slab.replicas = {};
+  }
+
   bool IsPinned(const Replica& replica) const;
   // Null if nobody can be using it. That does not pin it, so it is only good while the lock is held.
   StoredObject* ObjectOf(const Replica& replica) const;

@@ -1,10 +1,12 @@
 """A process that runs out of file descriptors says so, lives, and serves again once it has some."""
 
+import os
 import resource
 
 import pytest
 
 import rangewell
+from cluster.workload import assert_readable
 from local_pool import BUILD, PATIENCE, TRANSIENT, contents, eventually, run_python
 
 # UBSan opens a pipe to check an object's type, and if it cannot, reports that a sound object is invalid.
@@ -72,3 +74,19 @@ def test_a_server_without_descriptors_says_so_and_recovers(start_pool, name):
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (soft, hard))
     assert eventually(lambda: read_anew(timeout=5), despite=TRANSIENT) == DATA
     assert cluster.alive(name)
+
+
+def test_a_node_that_has_used_every_descriptor_keeps_its_objects_through_a_restart(start_pool):
+    cluster = start_pool(nodes=1, metas=1, replicas=1, memory="32MiB")
+    objects = {f"k{i}": contents(500_000, i) for i in range(40)}
+    with cluster.connect() as pool:
+        for key, data in objects.items():
+            eventually(lambda key=key, data=data: [pool.put(key, data)], despite=TRANSIENT)
+        pid = cluster.processes["node:0"]["pid"]
+        used = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+        first_free = min(set(range(len(used) + 1)) - used)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (first_free, first_free))
+        cluster.terminate("node:0")
+    cluster.restart("node:0")
+    cluster.await_page("node:0", "/readyz")
+    assert_readable(cluster, objects)

@@ -79,6 +79,7 @@ void Drive::RunAll() {
 void Drive::Run(uint64_t number) {
   const auto [transfers, done] = std::move(batches_.extract(number).mapped());
   for (const auto& [direction, offset, bytes] : transfers) {
+    if (direction == Transfer::kRead && medium_.reads_fail) return done(EIO);
     if (direction == Transfer::kRead) medium_.Read(offset, bytes);
     if (direction == Transfer::kFlush) medium_.Flush();
     if (direction != Transfer::kWrite) continue;

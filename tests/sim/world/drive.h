@@ -26,6 +26,7 @@ class Medium {
   uint64_t failed_writes = 0;         // Since its node last began to close it.
   std::set<uint64_t> unwritten_ends;  // Where a failed write ended, and no sound one has ended since.
   bool stalled = false;
+  bool reads_fail = false;
 
  private:
   using Block = std::array<std::byte, storage::kBlockBytes>;

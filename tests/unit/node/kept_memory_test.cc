@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <filesystem>
 #include <fstream>
@@ -77,11 +78,15 @@ struct Process {
     }
   }
 
+  // Each call gives the same memory.
   KeptMemory Save() {
     kept::Control control;
     control.set_incarnation(42);
     control.add_shards()->set_epoch(3);
-    return std::move(*SaveMemory(store, *arena, kAddress, control));
+    if (saved.empty()) saved = std::move(*SaveMemory(store, *arena, kAddress, control));
+    KeptMemory memory;
+    for (const io::Descriptor& each : saved) memory.push_back(each.Duplicate());
+    return memory;
   }
 
   Result<Restored> Restore(KeptMemory memory, const std::string& address = kAddress) {
@@ -114,6 +119,7 @@ struct Process {
   }
 
   Time now;
+  KeptMemory saved;
   std::shared_ptr<Arena> arena;
   Store store{arena, {.on_loss = [] {}, .on_wanted = [](const Version&) {}, .now = [this] { return now; }}};
 };
@@ -207,10 +213,29 @@ TEST(KeptMemory, SlabsThatHeldSeveralNamespacesAreShownToNobody) {
 TEST(KeptMemory, FrozenSlabsCanBeHandedOnAgain) {
   Process first(8 * kMiB, /*apart=*/true), second(8 * kMiB, /*apart=*/true), third(8 * kMiB, /*apart=*/true);
   first.Churn(150'000);
+  const std::vector<uint64_t> held = first.Sound();
   ASSERT_TRUE(second.Restore(first.Save()).ok());
   for (int i = 0; i < 5; ++i) second.arena->ThawOne();
   ASSERT_TRUE(third.Restore(second.Save()).ok());
-  EXPECT_EQ(third.Sound(), first.Sound());
+  EXPECT_EQ(third.Sound(), held);
+}
+
+TEST(KeptMemory, ASlabThatWasFilledWithNoDescriptorToSpareIsKeptToo) {
+  Process old(8 * kMiB), successor(8 * kMiB);
+  old.Put(1, kMiB);
+  PageRuns pages;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit none{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const bool allocated = old.arena->Allocate("even", old.arena->PagesFor(4 * kMiB), pages);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  ASSERT_TRUE(allocated);
+  old.arena->Free(pages);
+  old.Put(2, 3 * kMiB);
+  ASSERT_GT(old.arena->PrivateBytes(), 0U);
+  ASSERT_TRUE(successor.Restore(old.Save()).ok());
+  EXPECT_EQ(successor.Sound(), (std::vector<uint64_t>{1, 2}));
 }
 
 TEST(KeptMemory, AnUnpublishedReplicaBecomesAFailure) {

@@ -53,11 +53,7 @@ class StoreWithDisk : public testing::Test {
 
   // As after a crash.
   std::vector<Store::Disk::Recovered> Restart() {
-    const uint64_t memory = store_->capacity();
-    store_.reset();
-    Start(memory, /*drive_bytes=*/0, /*drives=*/0);
-    store_->disk()->Recover(StampsIn, [] {});
-    RunDrives();
+    BeginRestart();
     return store_->disk()->EndRecovery();
   }
 
@@ -118,6 +114,22 @@ class StoreWithDisk : public testing::Test {
         busy = true;
       }
     }
+  }
+
+  // As DiskLabels does, four times a second.
+  void Tick(int times) {
+    for (; times > 0; --times, RunDrives()) {
+      for (auto* log : store_->disk()->tier().logs()) log->CountStill();
+    }
+  }
+
+  // As Restart, but its scan may take further ticks.
+  void BeginRestart() {
+    const uint64_t memory = store_->capacity();
+    store_.reset();
+    Start(memory, /*drive_bytes=*/0, /*drives=*/0);
+    store_->disk()->Recover(StampsIn, [] {});
+    RunDrives();
   }
 
   void PushOut(uint64_t number, uint64_t size = kSize) {
@@ -290,7 +302,11 @@ TEST_F(StoreWithDisk, FailedWritesAndReadsCostOnlyHits) {
   PushOut(saved);
   EXPECT_TRUE(ReadFromDisk(0) && ReadFromDisk(saved));
   drives_[0]->read_error = EIO;
-  EXPECT_FALSE(ReadFromDisk(0) || Has(0));
+  EXPECT_FALSE(ReadFromDisk(0));
+  Tick(10 * storage::Rereads::kRoundsToGiveUp);
+  drives_[0]->read_error = 0;
+  Tick(1);
+  EXPECT_TRUE(ReadFromDisk(0));
 }
 
 TEST_F(StoreWithDisk, AVersionThatIsDroppedAndPutAgainInMidSaveGetsNoneOfTheOldBytes) {
@@ -463,9 +479,6 @@ TEST_F(StoreWithDisk, ATornLabelLeavesTheOneBeforeAndATornSummaryCostsItsSegment
   EXPECT_EQ(Saved(), expected);
   EXPECT_TRUE(AllAreSound());
 
-  drives_[0]->read_error = EIO;
-  EXPECT_TRUE(Restart().empty());
-  drives_[0]->read_error = 0;
   drives_[0]->bytes.resize(32 * kMiB);
   EXPECT_TRUE(Restart().empty());
   const uint64_t next = Put();
@@ -565,7 +578,7 @@ TEST_F(StoreWithDisk, ABusyDriveStopsReadingAheadAndThenRefusesNewReadsBeforeTho
   EXPECT_TRUE(copy->log.has_room_to_read_ahead());
 }
 
-TEST_F(StoreWithDisk, GivingUpOnAStalledDriveCostsOnlyWhatWasBeingRead) {
+TEST_F(StoreWithDisk, GivingUpOnAStalledDriveFailsItsReadsAndCostsNoObject) {
   Start(4 * kMiB, 16 * kMiB);
   Put(), PushOut(Put());
   storage::DiskLog& log = OnDisk(0)->log;
@@ -573,10 +586,93 @@ TEST_F(StoreWithDisk, GivingUpOnAStalledDriveCostsOnlyWhatWasBeingRead) {
   std::optional<DiskRead> read(std::in_place, OnDisk(0), std::vector<Extent>{{0, kSize}});
   EXPECT_EQ(log.CountStill() + log.CountStill(), 1 + 2);
   log.GiveUpReads();
-  EXPECT_TRUE(read->failed() && log.stalled() && !Has(0));
+  EXPECT_TRUE(read->failed() && log.stalled() && Has(0));
   read.reset();
   RunDrives();
-  EXPECT_TRUE(!log.stalled() && log.CountStill() == 0 && ReadFromDisk(1));
+  EXPECT_TRUE(!log.stalled() && log.CountStill() == 0 && ReadFromDisk(0));
+}
+
+TEST_F(StoreWithDisk, ADriveThatCannotBeReadAtTheStartIsNotTakenForBlank) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 100) Put();
+  Label();
+  const std::set<uint64_t> saved = Saved();
+  drives_[0]->read_error = EIO;
+  BeginRestart();
+  Tick(10 * storage::Rereads::kRoundsToGiveUp);
+  EXPECT_TRUE(store_->disk()->tier().logs()[0]->resting());
+  drives_[0]->read_error = 0;
+  Tick(1);
+  EXPECT_EQ(Saved(), saved);
+}
+
+TEST_F(StoreWithDisk, ABadBlockOfADriveThatOtherwiseReadsCostsOnlyWhatLiesInIt) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 100) Put();
+  Label(), Label();
+  const std::set<uint64_t> saved = Saved();
+  drives_[0]->bad_byte = OnDisk(0)->log.geometry().EndOfLabel(0) - 1;
+  BeginRestart();
+  Tick(storage::Rereads::kRoundsToGiveUp);
+  EXPECT_EQ(Saved(), saved);
+
+  drives_[0]->bad_byte = OffsetOf(0);
+  EXPECT_FALSE(ReadFromDisk(0));
+  Tick(storage::Rereads::kRoundsToGiveUp - 1);
+  EXPECT_TRUE(Has(0) && ReadFromDisk(1));
+  Tick(1);
+  EXPECT_TRUE(!Has(0) && Saved().size() == saved.size() - 1);
+}
+
+TEST_F(StoreWithDisk, OfTwoLabelsThatReachTheDriveInReverseTheLaterStays) {
+  Start(4 * kMiB, 16 * kMiB);
+  BeginLabels("first"), BeginLabels("second");
+  drives_[0]->RunOne(1);
+  RunDrives();
+  EXPECT_EQ(store_->disk()->tier().logs()[0]->label_tried(), 2U);
+  EXPECT_EQ(store_->disk()->tier().logs()[0]->labelled(), 2U);
+}
+
+TEST_F(StoreWithDisk, ACrashLosesNoLabelledObjectThatHasSinceBeenCarriedOn) {
+  Start(2 * kMiB, 16 * kMiB);
+  PushOut(Put());
+  Label();
+  // Some rounds end with just one pass of the drive, and some with more than a listing remembers.
+  for (const int puts : {100, 150, 200, 2000}) {
+    for (int i = 0; i < puts; ++i, now_ += 1min) store_->Open(VersionFor(0), Store::kRead), Put();
+    Restart();
+    ASSERT_TRUE(ReadFromDisk(0)) << puts;
+  }
+  store_->Drop(KeyFor(0), VersionFor(0));
+  Label();
+  Restart();
+  EXPECT_FALSE(Has(0));
+}
+
+TEST_F(StoreWithDisk, AKeptLabelStandsInForOneThatFailedButNotForAnotherCopysOfTheSameNumber) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 60) Put();
+  Label("written");
+  const uint64_t id = store_->disk()->tier().logs()[0]->id();
+  store_->Drop(KeyFor(0), VersionFor(0));
+  drives_[0]->write_error = ENOSPC;
+  Label("failed");
+  drives_[0]->write_error = 0;
+  const auto resume = [&, kept = store_->disk()->LabelsToKeep()] {
+    store_.reset();
+    Start(4 * kMiB, 16 * kMiB);
+    store_->disk()->ExpectLabels(kept);
+    store_->disk()->Recover(StampsIn, [] {});
+    RunDrives();
+    EXPECT_EQ(store_->disk()->tier().logs()[0]->id(), id);
+    return store_->disk()->EndRecovery().at(0);
+  };
+  const Store::Disk::Recovered as_left = resume();
+  EXPECT_TRUE(as_left.kept && as_left.control == "failed" && !Has(0) && ReadFromDisk(1));
+  labels_ = 1;
+  Label("elsewhere");
+  const Store::Disk::Recovered other = resume();
+  EXPECT_TRUE(!other.kept && other.number == 2 && other.control == "elsewhere");
 }
 
 // Never write the sample again. A new version gets a new one. It has each block that is not all zeros, after

@@ -33,6 +33,7 @@ class FakeDrive final : public Drive {
       RW_CHECK(!memory.empty() && offset + memory.size() <= bytes.size());
       const Buffer place = Buffer(bytes).subspan(offset, memory.size());
       error = direction == Transfer::kRead ? read_error : write_error;
+      if (direction == Transfer::kRead && bad_byte - offset < memory.size()) return done(EIO);
       if (direction == Transfer::kRead) std::ranges::copy(place, memory.begin());
       if (direction == Transfer::kWrite && error == 0 && !loses_writes)
         std::ranges::copy(memory, place.begin());
@@ -44,6 +45,7 @@ class FakeDrive final : public Drive {
   std::deque<std::pair<std::vector<Transfer>, Done>> pending;
   int read_error = 0;
   int write_error = 0;
+  uint64_t bad_byte = UINT64_MAX;  // A read of its block fails.
   bool loses_writes = false;
 };
 

@@ -92,7 +92,7 @@ TEST_P(Drives, ABatchOfMoreThanFitsInFlightReadsWhatWasWritten) {
   ASSERT_EQ(Await(reads), 0);
   EXPECT_TRUE(std::ranges::equal(read.bytes(), written.bytes()));
   std::filesystem::resize_file(drive_->name(), 2 * kMiB);
-  EXPECT_EQ(Await(reads), EIO);
+  EXPECT_EQ(Await(reads), Drive::kCutShort);
 }
 
 TEST_P(Drives, CallbacksRunOneAtATimeAndNoneAfterAStop) {

@@ -1,6 +1,6 @@
 // A node that starts from a disk keeps its objects, and no disk brings back one that was removed or replaced.
+#include "node/store_disk.h"
 #include "stories/story.h"
-#include "wire/fields.h"
 
 namespace rangewell::sim {
 namespace {
@@ -50,10 +50,35 @@ class Disks : public Story {
     }
   }
 
-  void Stall() {
-    holder->media[0].stalled = true;
+  // Odd seeds stall the drive that has "k", and even ones fail its reads.
+  void Silence() {
+    Medium& medium = holder->media[holder->CopyOf(version).medium];
+    (GetParam() % 2 == 1 ? medium.stalled : medium.reads_fail) = true;
     for (const node::Holding& holding : holder->node->store().List()) {
-      if (!holder->node->store().Peek(holding.version)) sim->on_damage(*holder, holding.version);
+      if (holder->node->store().Peek(holding.version)) continue;
+      holder->found[holding.version] = holder->CopyOf(holding.version);
+      sim->on_damage(*holder, holding.version);
+    }
+  }
+  void EndSilence() {
+    for (Medium& medium : holder->media) medium.stalled = medium.reads_fail = false;
+  }
+  uint64_t HeldDrives() const { return holder->node->store().disk_counters()->held_drives; }
+
+  void AwaitMissForSilence() {
+    const Instant silent_from = sim->now();
+    while (Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), silent_from + 13s);
+    EXPECT_GT(sim->now(), silent_from + 9s);
+    sim->RunFor(1s);
+    EXPECT_EQ(HeldDrives(), 1U);
+  }
+
+  // Long enough for the checkpoint to pass any label that does not hold it back.
+  void ChangeOtherKeys() {
+    for (int i = 0; i < 4; ++i) {
+      EXPECT_CODE(Put("changing"), kOk);
+      EXPECT_CODE(Remove("changing"), kOk);
+      sim->RunFor(kCheckpointed);
     }
   }
 
@@ -528,33 +553,142 @@ TEST_P(Disks, ADrainJustAfterALossOfPowerDoesNotCountOnTheEarlierRun) {
   EXPECT_TRUE(Read("k").ok());
 }
 
-TEST_P(Disks, AStalledOneCostsOnlyTheObjectsThatAreAskedFor) {
+TEST_P(Disks, OneThatIsSilentForLessThanALeaseCausesNoMiss) {
   BeginWithOneCopy(/*drives=*/1);
-  PutUntil([&] { return holder->node->stats().demotions >= 5; });
-  const uint64_t replicas = holder->node->stats().replicas;
-  Stall();
-  const Instant stalled_at = sim->now();
-  while (Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), stalled_at + 8s);
-  EXPECT_EQ(holder->node->stats().replicas, replicas - 1);
-  EXPECT_TRUE(Put("k").yes);
-
-  const Stamp checkpoint = wire::StampOf(Head("k").checkpoint());
-  sim->RunFor(2min);
-  EXPECT_GT(Duration(Head("k").checkpoint().time() - checkpoint.time), 30s);
-  holder->media[0].stalled = false;
-  const uint64_t demotions = holder->node->stats().demotions;
-  PutUntil([&] { return holder->node->stats().demotions >= demotions + 10; });
+  Silence();
+  for (const Instant until = sim->now() + 7s; sim->now() < until;)
+    ASSERT_NE(Read("k").status.code(), Code::kMiss);
+  EndSilence();
+  ExpectServed(*holder);
 }
 
-TEST_P(Disks, AStalledOneKeepsNoNodeFromStoppingOrStarting) {
-  BeginWithOneCopy();
-  Stall();
+TEST_P(Disks, ASilentOneIsHeldAndThenServedAgainButForWhatWasChanged) {
+  BeginWithOneCopy(/*drives=*/1);
+  PutUntil([&] { return holder->node->stats().demotions >= 5; });
+  std::vector<node::Holding> others = holder->node->store().List();
+  std::erase_if(others, [&](const auto& each) {
+    return each.version == version || holder->node->store().Peek(each.version);
+  });
+  Silence();
+  AwaitMissForSilence();
+  EXPECT_CODE(Remove(*KeyIn(kNamespace, others.at(0).key)), kOk);
+  EXPECT_TRUE(Put(*KeyIn(kNamespace, others.at(1).key)).yes);
+  if (GetParam() > 2) RestartMetas();
+  ChangeOtherKeys();
+  EndSilence();
+  Until([&] { return HeldDrives() == 0; });
+  ExpectServed(*holder);
+  for (size_t i = 0; i < others.size(); ++i) EXPECT_EQ(holder->Holds(others[i].version), i >= 2) << i;
+
+  const uint64_t demotions = holder->node->stats().demotions;
+  PutUntil([&] { return holder->node->stats().demotions >= demotions + 10; });
+  sim->RunFor(kLabelled);
+  Restart(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, OneThatIsHeldIsAwaitedAfterItsNodeHasStopped) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  AwaitMissForSilence();
+  sim->Stop(*holder);
+  sim->RunFor(1s);
+  EXPECT_FALSE(holder->running());
+  ChangeOtherKeys();
+  EndSilence();
+  sim->Start(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, OneThatComesBackCostsItsFellowNothing) {
+  BeginWithOneCopy(/*drives=*/2);
+  PutUntil([&] { return holder->node->stats().demotions >= 30; });
+  sim->RunFor(kLabelled);
+  Restart(*holder);
+  AwaitLease(*holder);
+  ChangeOtherKeys();
+  const uint64_t saved = holder->node->stats().disk_replicas;
+  Silence();
+  AwaitMissForSilence();
+  ASSERT_GT(holder->node->stats().disk_replicas, 0U);
+  EndSilence();
+  Until([&] { return HeldDrives() == 0; });
+  ExpectServed(*holder);
+  EXPECT_EQ(holder->node->stats().disk_replicas, saved);
+}
+
+// With the later seeds its object is removed meanwhile.
+TEST_P(Disks, ASilentOneKeepsNoNodeFromStoppingOrStartingAndIsJudgedWhenItAnswers) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  const auto found = holder->found;
   Put("in memory", /*replicas=*/3);
+  const auto before = holder->node->store().List();
   sim->StopToRestart(*holder);
   Until([&] { return holder->paused(); });
+  holder->found = found;
+  for (const node::Holding& held : before) {
+    if (!holder->node->store().Find(held.version)) holder->unjudged[held.version] = held.key;
+  }
   sim->Resume(*holder);
   AwaitLease(*holder);
   EXPECT_TRUE(holder->Holds(Latest("in memory").version));
+  if (GetParam() > 2) Remove("k");
+  ChangeOtherKeys();
+  EXPECT_EQ(HeldDrives(), 1U);
+  EndSilence();
+  Until([&] { return HeldDrives() == 0; });
+  GetParam() > 2 ? ExpectNeverServed(*holder) : ExpectServed(*holder);
+}
+
+TEST_P(Disks, OneThatTakesNoLabelsLosesNothingInAnyRestart) {
+  BeginWithOneCopy();
+  for (Medium& medium : holder->media) medium.one_write_fails_in = 1;
+  ChangeOtherKeys();
+  if (GetParam() <= 2) {
+    Restart(*holder);
+  } else {
+    sim->StopToRestart(*holder);
+    Until([&] { return holder->paused(); });
+    sim->Resume(*holder);
+  }
+  ExpectServed(*holder);
+  for (Medium& medium : holder->media) medium.one_write_fails_in = 0;
+}
+
+// The node runs with no disk, and then with a spare one, whose labels it numbers from 1 again.
+TEST_P(Disks, KeptMemoryTakesNoneForAnotherWhoseLabelHasTheSameNumber) {
+  BeginWithOneCopy(/*drives=*/1);
+  Put("in memory", /*replicas=*/3);
+  const auto last_label = [&] { return holder->node->store().disk()->tier().logs()[0]->labelled(); };
+  const uint64_t number = last_label();
+  std::vector<Medium> first, spare(1);
+  spare[0].one_write_fails_in = 0;
+  SwapDisks(*holder, first);
+  sim->Resume(*holder);
+  AwaitLease(*holder);
+  EXPECT_CODE(Remove("k"), kOk);
+  SwapDisks(*holder, spare);
+  sim->Resume(*holder);
+  Until([&] { return last_label() == number; });
+  SwapDisks(*holder, first);
+  ASSERT_TRUE(holder->unjudged.contains(version));
+  sim->Resume(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, ANodeThatStopsWithNothingOnThemLeavesAtOnce) {
+  Begin({.nodes = 3, .shards = 1, .drives = 1});
+  sim->RunFor(12s);
+  Put("k", /*replicas=*/1);
+  holder = Holders("k").at(0);
+  holder->media[0].stalled = true;
+  sim->Stop(*holder);
+  sim->RunFor(1s);
+  ASSERT_TRUE(holder->running());
+  EXPECT_CODE(Read("k"), kMiss);
+  holder->media[0].stalled = false;
+  Until([&] { return !holder->running(); });
 }
 
 }  // namespace

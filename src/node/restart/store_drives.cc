@@ -1,0 +1,167 @@
+// How a Store takes in what its drives hold, and sets that aside while a drive does not answer.
+#include "node/store_disk.h"
+
+namespace rangewell::node {
+namespace {
+
+using storage::DiskCopy;
+using storage::DiskLog;
+using storage::DiskPin;
+
+bool IsOfTheSamePut(const Replica& replica, const Holding& holding) {
+  return replica.published() && replica.key() == holding.key && replica.digest() == holding.digest &&
+         replica.origin().stamp == holding.origin.stamp;
+}
+
+}  // namespace
+
+void Store::Disk::Recover(const StampsIn& stamps_in, const std::function<void()>& scanned) {
+  recovered_.emplace();
+  for (DiskLog* log : tier_.logs()) {
+    log->Recover(kept_labels_, [this, log, stamps_in, scanned](storage::Scanned found) {
+      auto stamps = found.label ? stamps_in(found.label->control) : std::vector<Stamp>();
+      if (std::lock_guard lock(store_.mutex_); recovered_ && found.label)
+        recovered_->push_back({log, found.label->number, found.label->control, found.listings.size(),
+                               std::move(stamps), found.kept});
+      auto next = found.listings.begin();
+      for (; next != found.listings.end() && Adopt(*log, *next); ++next) log->NoteProgress();
+      found.listings.erase(found.listings.begin(), next);
+      if (!found.listings.empty()) {
+        std::lock_guard lock(store_.mutex_);
+        late_scans_[log] = std::move(found);
+        log->Hold();
+      }
+      scanned();
+    });
+  }
+  kept_labels_ = {};
+}
+
+Stamp Store::Disk::StampOn(const DiskLog& log, const Replica& replica) const {
+  const auto drive = std::ranges::find(*recovered_, &log, &Recovered::log);
+  if (drive == recovered_->end() || drive->stamps.empty()) return {};
+  return drive->stamps[ShardOf(replica.key_hash(), drive->stamps.size())];
+}
+
+// False once it is too late.
+bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
+  std::lock_guard lock(store_.mutex_);
+  if (!recovered_) return false;
+  if (Replica* listed = store_.index_.Find(listing.holding.version)) {
+    const DiskPin other = tier_.Open(*listed);
+    if (other && StampOn(other->log, *listed) < StampOn(log, *listed))
+      IsOfTheSamePut(*listed, listing.holding) ? tier_.EraseCopy(*listed) : DisownCopy(*listed);
+  }
+  AddCopy(log, listing);
+  return true;
+}
+
+void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
+  auto& [holding, manifest, fragments, id, moved_from] = listing;
+  holding.last_used = std::min(holding.last_used, Now());
+  auto copy = std::make_shared<DiskCopy>(DiskCopy{log, holding.version, std::string(NamespaceOf(holding.key)),
+                                                  manifest, storage::ChecksumOf(*manifest),
+                                                  std::move(fragments), id, std::move(moved_from)});
+  if (!log.StillHas(*copy)) return;
+  Replica* replica = store_.index_.Find(holding.version);
+  if (replica == nullptr) {
+    replica = store_.index_.Add(Replica::From(holding));
+    replica->stage = Stage::kPublished;
+    store_.stats_.object_bytes += replica->size;
+    store_.namespaces_.Add(*replica);
+    store_.ExpectExpiry(*replica);
+  } else if (!IsOfTheSamePut(*replica, holding)) {
+    return;
+  }
+  tier_.Adopt(*replica, std::move(copy));
+  KeepToAllowance(holding.version);
+}
+
+std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
+  std::lock_guard lock(store_.mutex_);
+  return *std::exchange(recovered_, std::nullopt);
+}
+
+// It was never readable in this run, so no owner is told.
+void Store::Disk::DisownCopy(Replica& replica) {
+  tier_.EraseCopy(replica);
+  if (replica.memory == nullptr) store_.Unlist(replica, ReplicaEvent::kEvicted);
+}
+
+void Store::Disk::Disown(const DiskLog& log) {
+  while (true) {
+    std::lock_guard lock(store_.mutex_);
+    Replica* replica = tier_.OldestOn(&log);
+    if (replica == nullptr) return;
+    DisownCopy(*replica);
+  }
+}
+
+void Store::Disk::Disown(const DiskLog& log, uint32_t shard) {
+  for (const Holding& holding : store_.ListShard(shard)) {
+    std::lock_guard lock(store_.mutex_);
+    Replica* replica = store_.FindPublished(holding.version);
+    const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+    if (copy && &copy->log == &log) DisownCopy(*replica);
+  }
+}
+
+const DiskLog* Store::Disk::LogOf(const Version& version) const {
+  std::lock_guard lock(store_.mutex_);
+  const Replica* replica = store_.FindPublished(version);
+  const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+  return copy ? &copy->log : nullptr;
+}
+
+void Store::Disk::WriteLabel(DiskLog& log, uint64_t number, const std::string& control) {
+  log.WriteLabel([&] {
+    std::lock_guard lock(store_.mutex_);
+    return storage::Label{number, control, tier_.LiveOn(log)};
+  });
+}
+
+std::optional<storage::Scanned> Store::Disk::TakeLateScan(const DiskLog& log) {
+  std::lock_guard lock(store_.mutex_);
+  auto late = late_scans_.extract(&log);
+  return late ? std::optional(std::move(late.mapped())) : std::nullopt;
+}
+
+void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& held) {
+  while (true) {
+    std::lock_guard lock(store_.mutex_);
+    Replica* replica = tier_.OldestOn(&log);
+    if (replica == nullptr) return;
+    const DiskPin copy = tier_.Open(*replica);
+    held.push_back({replica->ToHolding(), copy->manifest, copy->fragments, copy->id, copy->moved_from});
+    if (!copy->ManifestIntact()) held.pop_back();
+    tier_.EraseCopy(*replica);
+    if (replica->memory == nullptr) store_.Lose(*replica, ReplicaEvent::kHeld);
+  }
+}
+
+void Store::Disk::Readmit(DiskLog& log, std::vector<storage::Listing> held) {
+  std::ranges::sort(held, {}, [](const storage::Listing& listing) {
+    return std::pair(listing.fragments.front().sequence, listing.fragments.front().block);
+  });
+  for (storage::Listing& listing : held) {
+    std::lock_guard lock(store_.mutex_);
+    store_.failures_.Forget(listing.holding.version);
+    AddCopy(log, listing);
+  }
+}
+
+bool Store::Disk::HasCopiesOn(const DiskLog& log) const {
+  std::lock_guard lock(store_.mutex_);
+  return tier_.OldestOn(&log) != nullptr;
+}
+
+std::vector<storage::KeptLabel> Store::Disk::LabelsToKeep() {
+  std::lock_guard lock(store_.mutex_);
+  std::vector<storage::KeptLabel> labels;
+  for (const DiskLog* log : tier_.logs()) {
+    if (auto label = log->LabelToKeep(tier_.LiveOn(*log))) labels.push_back(std::move(*label));
+  }
+  return labels;
+}
+
+}  // namespace rangewell::node

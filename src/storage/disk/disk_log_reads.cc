@@ -1,0 +1,103 @@
+// How a DiskLog reads, and what it makes of reads that fail or never end. Neither is damage by itself.
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "storage/disk/disk_log.h"
+
+namespace rangewell::storage {
+namespace {
+
+// A read fails if any of its requests is refused. With one limit for all, the drive would work only for reads
+// that fail (journal/bugs/disk-reads-all-busy.md).
+constexpr uint64_t kReadAheadBelow = 32 * kMiB;
+constexpr uint64_t kBeginReadsUpTo = 96 * kMiB;
+constexpr uint64_t kMaxBytesBeingRead = 128 * kMiB;
+// Each keeps the buffer of its read. Others get their turn when they are next asked for.
+constexpr size_t kMaxSuspects = 16;
+
+}  // namespace
+
+bool DiskLog::has_room_to_read_ahead() const { return bytes_being_read_ < kReadAheadBelow; }
+
+bool DiskLog::overloaded(bool read_has_begun) const {
+  return bytes_being_read_ > (read_has_begun ? kMaxBytesBeingRead : kBeginReadsUpTo);
+}
+
+void DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+                   std::function<void(bool)> done) {
+  uint64_t bytes = 0;
+  for (const Drive::Transfer& transfer : transfers) bytes += transfer.bytes.size();
+  bytes_being_read_ += bytes;
+  counters_.bytes_read += bytes;
+  std::unique_lock lock(reads_mutex_);
+  const uint64_t number = ++last_read_;
+  reads_.emplace(number, std::move(done));
+  lock.unlock();
+  Drive::Done ended = [this, number, copy = std::move(copy), transfers, check = std::move(check), bytes,
+                       began = owner_.Now()](int error) {
+    bytes_being_read_ -= bytes;
+    counters_.read_waits.Add(owner_.Now() - began);
+    const bool failed = error != 0 && error != Drive::kCutShort;
+    failed ? Reread(copy, transfers, check, error) : NoteAnswer();
+    std::unique_lock ending(reads_mutex_);
+    const auto reading = reads_.extract(number);
+    ending.unlock();
+    if (reading) reading.mapped()(!failed && Judge(*copy, error, check));
+  };
+  drive_->Submit(std::move(transfers), std::move(ended));
+}
+
+// An error here is the drive's last word on those blocks.
+bool DiskLog::Judge(const DiskCopy& copy, int error, const std::function<bool()>& check) {
+  if (!StillHas(copy)) return false;
+  if (error == 0 && check()) return true;
+  ++counters_.errors;
+  spdlog::error("version {} is dropped, since it {} {}", copy.version.ToString(),
+                error != 0 ? "lies in bad blocks of" : "is damaged on", name());
+  owner_.Unreadable(copy);
+  return false;
+}
+
+void DiskLog::Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+                     int error) {
+  ++counters_.errors;
+  if (suspects_.size() == kMaxSuspects || !suspects_.insert(copy->version).second) return;
+  if (!failing_.exchange(true))
+    spdlog::error("cannot read from {}, and will keep trying: {}", name(), std::strerror(error));
+  rereads_.Add(std::move(transfers), [this, copy, check = std::move(check)](int last_error) {
+    suspects_.erase(copy->version);
+    failing_ = !suspects_.empty();
+    NoteAnswer();
+    Judge(*copy, last_error, check);
+  });
+}
+
+void DiskLog::NoteAnswer() {
+  std::unique_lock lock(reads_mutex_);
+  still_ = 0;
+  const bool was_stalled = stalled_.exchange(false);
+  lock.unlock();
+  if (!was_stalled) return;
+  spdlog::info("{} answers again", name());
+  Wake();
+}
+
+int DiskLog::CountStill() {
+  if (failing_ || recovering_) Post([this] { rereads_.BeginRound(); });
+  std::lock_guard lock(reads_mutex_);
+  return still_ = recovering_ || failing_ || stalled_ || !reads_.empty() ? still_ + 1 : 0;
+}
+
+void DiskLog::GiveUpReads() {
+  std::unique_lock lock(reads_mutex_);
+  if (still_ == 0 || recovering_) return;  // It has just answered, or has no readers yet.
+  const bool was_stalled = stalled_.exchange(true);
+  const auto given_up = std::exchange(reads_, {});
+  lock.unlock();
+  if (!was_stalled) spdlog::error("{} does not answer. Until it does, its objects cannot be read", name());
+  counters_.errors += given_up.size();
+  for (const auto& [number, done] : given_up) done(false);
+}
+
+}  // namespace rangewell::storage
