@@ -118,6 +118,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |
 | [engines-identity.md](engines-identity.md) | A model's identity takes every setting, and saves fit the pool |
 | [engines-weights.md](engines-weights.md) | Weights are named by every byte, and an engine leaves the pool once they may have changed |
+| [engines-origins.md](engines-origins.md), [engines-leads.md](engines-leads.md) | A connector saves only state whose origin it knows; other suspected ways to wrong tokens, and answers under load |
 | [engines-vllm-saves.md](engines-vllm-saves.md), [engines-vllm-parallelism.md](engines-vllm-parallelism.md) | Saving as a prefill goes; pipelines, shares of the heads, adapters and draft models |
 | [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
 | [engines-loaded-tensors.md](engines-loaded-tensors.md) | Weights are named as the model is given them, in place of their files and those files' times |
@@ -370,6 +371,14 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
+- [never-computed-blocks-saved.md](bugs/never-computed-blocks-saved.md): vLLM's connector saved blocks that no step had computed
+- [decoder-saved-others-state.md](bugs/decoder-saved-others-state.md): A decoder saved a prefill engine's state under its own identity
+- [lmcache-stored-ahead-of-the-prefill.md](bugs/lmcache-stored-ahead-of-the-prefill.md): After a failed load, LMCache stored chunks that were not yet computed
+- [lmcache-ranks-shared-keys.md](bugs/lmcache-ranks-shared-keys.md): Ranks on two LMCache servers had the same keys
+- [lmcache-kernels-unnamed.md](bugs/lmcache-kernels-unnamed.md): Behind LMCache, the identity left out how pages are packed
+- [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
+- [stop-token-shown.md](bugs/stop-token-shown.md): An answer of one token showed its stop token
+- [first-request-with-prompt-logprobs.md](bugs/first-request-with-prompt-logprobs.md): A first request with `prompt_logprobs` ended the engine
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start
 - [zone-shed-last-copies.md](bugs/zone-shed-last-copies.md): When a zone died, healthy nodes shed last copies
 - [drain-evicted-the-newest.md](bugs/drain-evicted-the-newest.md): A drain made the newest objects the first to be evicted

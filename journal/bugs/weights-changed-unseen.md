@@ -11,3 +11,20 @@ the engine starts, but one that the engine's own first read causes, as with an a
 **Still open.** `test_so_is_code_that_finds_the_weights_without_asking_the_worker` and `test_a_folder_that_is_mounted_over_the_model_during_the_start_is_noticed` are expected to fail.
 
 The mount no longer matters, since [the tensors that were loaded are what is named](../engines-loaded-tensors.md).
+
+## A second attempt, at code that writes to the weights
+
+A developer, a model, changed the seeded Llama in a real vLLM 0.32 in four ways. Each changed the tokens. Three checks were run before and after:
+
+| Change | Torch's version counters | 16 samples of each tensor | A digest of every tensor |
+| --- | --- | --- | --- |
+| `weight.mul_(2)`, in inference mode | Seen | Seen | Seen |
+| `weight.data.mul_(2)`, the road of vLLM's own loaders | Missed | Seen | Seen |
+| 14 numbers, through `.data` | Missed | Missed | Seen |
+| A forward hook | Missed | Missed | Missed |
+| Any of the last three, undone before the next check | Missed | Missed | Missed |
+
+The first row shows that the claim above about inference mode was wrong. Only 2.1 of the model's 11.5 MB could be checked at all, since the CPU's kernels keep the rest packed, out of Python's sight.
+
+**No fix exists within a connector.** State that is computed between a change and its undoing is wrong, and no check before or after can tell. Protecting the memory would notice that on a CPU, but not a hook or a replaced method, which writes no weight.
+The version counters would make the expected failure pass, and leave the usual way of writing unseen, so they were not added.

@@ -17,3 +17,11 @@ Code that opens a file in another way, or bound `safe_open` when it was imported
 It is now digested again when the model lets go of it, which also replaces the rule for models that gather their tensors first. Loaders that stream into buffers are left out: they use those again, and no write to a file reaches them.
 
 **Tests.** Eight cases in `tests/engines/identity/test_weights.py`, which failed before. They use a stand-in for the model: neither Jina nor Kev has been run.
+
+## A file that is read in any other way
+
+That stayed a known issue, with an expected failure. A model that has any module from outside vLLM, SGLang, torch and transformers is now also named by every tensor that it holds when its `load_weights` returns.
+`test_so_is_a_file_that_a_model_reads_by_a_road_of_its_own` passes.
+
+It is not done for the engines' own models, which were searched. By then the tensors are divided among ranks, so engines of different sizes would stop sharing, and the start would read every weight twice. A plug-in's model pays both.
+If it leaves a tensor uninitialised, it may share nothing. Code that changes the weights later still is [the issue that remains](weights-changed-unseen.md).

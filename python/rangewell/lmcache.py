@@ -35,7 +35,7 @@ _SLOWEST_RATE = 100e6
 _MOST_READS = 8
 _LEAST_READ_BYTES = 2 << 20
 
-# What rangewell.vllm.lmcache puts after the model's name, and before a salt that is one engine's own.
+# What rangewell.vllm.lmcache puts after the model's name, and in a key that must stay out of the pool.
 IDENTITY_MARK = "#rangewell-"
 PRIVATE_MARK = "rangewell-private-"
 _MARKED = re.compile(rf"[^@]*{IDENTITY_MARK}[0-9a-f]{{32}}@")  # A key is model@rank@group@hash[@salt].
@@ -165,12 +165,14 @@ class RangewellConnector:
         return number
 
     def _is_shared(self, key: str) -> bool:
+        if PRIVATE_MARK in key:
+            return False
         if not (self._settings.unmarked_keys or _MARKED.match(key)):
             raise ValueError(
                 f"the key {key} names no weights. Install Rangewell beside vLLM, which then names them, or "
                 'read about "unmarked_keys" in docs/engines.md'
             )
-        return f"@{PRIVATE_MARK}" not in key
+        return True
 
     def _exists(self, pool: rangewell.Pool, keys: list[str], _: object, deadline: float) -> list[bool]:
         answers = pool.stat_each(keys, seconds_until(deadline), fail_fast=True)

@@ -10,27 +10,22 @@ import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
-import httpx
 import pytest
 import torch
 from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
 
+from engines.harness.lmcache_server import LmcacheServer, adapter_for, connector_for
 from engines.harness.pool_site import SETTINGS, PoolSite, pool_that_is_down
 from engines.harness.server import Server
 from engines.harness.support import damage, random_tokens, write_adapter
 from engines.harness.vllm_server import CPU_RELEASE, VllmServer
-from local_pool import PATIENCE, contents, eventually, free_address
+from local_pool import contents, eventually
 from rangewell.lmcache import RangewellConnector
 
 SIZE = 1_000_000  # A batch of these is loaded as several reads.
 UNMARKED = {"unmarked_keys": True, "model_id": "seeded"}  # For keys that come from no engine.
-
-
-def adapter_for(address: str, **settings) -> dict:
-    names = {"type": "native_plugin", "module_path": "rangewell.lmcache", "class_name": "RangewellConnector"}
-    return {**names, "adapter_params": {"pool": address, **SETTINGS, **settings}}
 
 
 class Client:
@@ -178,24 +173,10 @@ def engine_with_lmcache(
     model: Path, folder: Path, address: str, *options: str
 ) -> Iterator[tuple[VllmServer, Server]]:
     folder.mkdir()
-    port, http = free_address().split(":")[1], free_address()
-    command = [
-        *("-m", "lmcache.cli.main", "server", "--host=127.0.0.1", "--port", port),
-        *("--http-host=127.0.0.1", "--http-port", http.split(":")[1], "--supported-transfer-mode=auto"),
-        *("--l1-size-gb=0.25", "--no-l1-use-lazy", "--eviction-policy=LRU"),
-        *("--l2-adapter", json.dumps(adapter_for(address))),
-    ]
-    client = httpx.Client(base_url=f"http://{http}", timeout=PATIENCE, trust_env=False)
     with contextlib.ExitStack() as stack:
-        lmcache = Server(
-            command, {"LMCACHE_LOG_LEVEL": "DEBUG"}, folder / "lmcache.log", client, ready="/healthcheck"
-        )
+        lmcache = LmcacheServer(address, folder / "lmcache.log")
         stack.callback(lmcache.stop)
-        connector = {
-            "kv_connector": "LMCacheMPConnector",
-            "kv_load_failure_policy": "recompute",
-            "kv_connector_extra_config": {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": int(port)},
-        }
+        connector = connector_for(lmcache)
         vllm = VllmServer(CPU_RELEASE, model, folder / "vllm.log", {}, *options, connector=connector)
         stack.callback(vllm.stop)
         yield vllm, lmcache

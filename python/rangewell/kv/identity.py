@@ -16,6 +16,9 @@ import re
 import types
 from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 
+# Raise this after fixing a way to save wrong state, so that what was saved until then never matches.
+_GENERATION = "2"
+
 Contents = Callable[[str], str | None]
 """Names what a string leads to, if it is a path. `Weights.contents` does."""
 
@@ -29,7 +32,7 @@ def name_model(
 ) -> str:
     """`left_out` has, for each part of the settings, patterns for its fields. `ignored` has the user's."""
     described = describe(settings, left_out, ignored, contents)
-    name = digest(described)
+    name = digest(described | {"generation of saves": _GENERATION})
     log.info("Rangewell shares state with engines whose identity is %s", name)
     log.debug("Rangewell made that identity from %s", json.dumps(described, indent=0, sort_keys=True))
     return name

@@ -20,6 +20,8 @@ from rangewell.kv.tensor_digest import NamedTensors, TensorDigest
 # The first kind may map its files. The second reads them into buffers, which it soon uses again or frees.
 _MAPPING_LOADERS = ("auto", "hf", "safetensors", "pt", "npcache", "mistral", "gguf", "bitsandbytes")
 WHOLE_LOADERS = (*_MAPPING_LOADERS, "fastsafetensors", "instanttensor", "runai_streamer")
+# The models of these packages read further files only in the ways that SideFiles sees.
+_KNOWN_CODE = ("vllm", "sglang", "torch", "transformers")
 
 
 class Weights:
@@ -84,6 +86,8 @@ class Weights:
                 for name, tensor in model.named_parameters() if multimodal else ():
                     if not hasattr(tensor, "weight_loader") and not tensor.is_meta:
                         digest.add(name, tensor)
+                for name, tensor in _tensors_of(model) if _has_strange_code(model) else ():
+                    digest.add(f"{name}, as loaded", tensor)
             return result
 
         model.load_weights = load_and_name
@@ -131,3 +135,15 @@ class Weights:
 
     def _watch(self, tensors: Iterable[torch.Tensor]) -> None:
         self._mapped.watch([tensor.data_ptr() for tensor in tensors if tensor.is_cpu])
+
+
+def _has_strange_code(model: torch.nn.Module) -> bool:
+    """A plug-in's model may get weights from anywhere, so it is also named by what it ends up with."""
+    return any(type(each).__module__.partition(".")[0] not in _KNOWN_CODE for each in model.modules())
+
+
+def _tensors_of(model: torch.nn.Module) -> NamedTensors:
+    for prefix, module in model.named_modules():
+        for name, tensor in (vars(module) | module._parameters | module._buffers).items():
+            if isinstance(tensor, torch.Tensor) and not tensor.is_meta:
+                yield f"{prefix}.{name}", tensor

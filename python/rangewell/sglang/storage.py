@@ -69,6 +69,12 @@ class RangewellStorage(HiCacheStorage):
         if runtime_context.get_memory().hicache_storage_backend is None:
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
+        # State from a prefill engine or an external cache may be of other weights, and SGLang does not tell
+        # which pages hold that, or were computed on top of it.
+        self._knows_origins = not (
+            runtime_context.get_disagg().disaggregation_mode == "decode"
+            or runtime_context.get_memory().enable_unified_cache_external_linker
+        )
         config.extra_config["interface_v1"] = 1  # SGLang then names pages in its memory, and copies nothing.
         self._config = config
         self._events: Events | None = None
@@ -239,7 +245,7 @@ class RangewellStorage(HiCacheStorage):
 
     def _save(self, layout: kv.Layout, pages: int, save: Transfer) -> list[bool]:
         # A save that has begun may go on when the weights change, since its pages were computed before.
-        if not pages or not self._weights.trusted:
+        if not pages or not self._knows_origins or not self._weights.trusted:
             return [True] * pages  # SGLang would log each failure, and never counts on a page's staying.
         began, new, done = time.monotonic(), 0, False
         with (

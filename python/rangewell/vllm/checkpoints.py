@@ -6,7 +6,7 @@ one. So the pool is given what that cache has.
 """
 
 import collections
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.request import Request
@@ -15,16 +15,19 @@ from rangewell import kv
 
 
 class Checkpoints:
-    def __init__(self, blocks: BlockPool, groups: Mapping[int, kv.Group]) -> None:
-        """`groups` has one for each of vLLM's tables whose pages the pool keeps."""
+    def __init__(
+        self, blocks: BlockPool, groups: Mapping[int, kv.Group], knows_page: Callable[[int], bool]
+    ) -> None:
+        """`groups` has one for each of vLLM's tables whose pages the pool keeps. See `Origins.knows_page`."""
         self._blocks = blocks
         self._groups = groups
+        self._knows_page = knows_page
         self._held: collections.Counter[int] = collections.Counter()
 
     def find(
         self, request: Request, tables: Sequence[list[int]], wanted: Iterable[int]
     ) -> tuple[list[int], list[list[int]]]:
-        """Returns those of the wanted tokens at which every group has its state, and the pages for them.
+        """Returns those of the wanted tokens at which every group has known state, and the pages for them.
 
         `tables` has the pages that the request still owns. A block that is not needed gets the null page.
         """
@@ -44,7 +47,7 @@ class Checkpoints:
         for tokens in wanted:
             needed = {table: group.blocks_needed(tokens) for table, group in self._groups.items()}
             pages = {table: [page_of(table, block) for block in blocks] for table, blocks in needed.items()}
-            if not any(null in each for each in pages.values()):
+            if all(page != null and self._knows_page(page) for each in pages.values() for page in each):
                 checkpoints.append(tokens)
                 for table, blocks in needed.items():
                     page_ids[table][blocks.start : blocks.stop] = pages[table]

@@ -23,6 +23,7 @@ from rangewell.vllm import events, in_process, metrics, pauses, releases
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.media import Media
 from rangewell.vllm.messages import Part, Reports, Transfers
+from rangewell.vllm.origins import Origins
 from rangewell.vllm.parts import parts_of, refuse_unshareable
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import FULL, Settings, recompute_failed_loads, refuse_unsupported
@@ -83,6 +84,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         self._publisher = (
             events.publisher_of_caller() if kv_cache_manager.block_pool.enable_kv_cache_events else None
         )
+        self._origins = Origins(self._vllm_config, kv_cache_manager)
         self._media = Media(self._vllm_config)
         self._parts: dict[int, tuple[Part, ...]] = {}
         self._early: dict[str, Request] = {}  # Requests that wait until the workers have next reported.
@@ -113,8 +115,9 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def update_state_after_alloc(
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
-        assert self._scheduler is not None
-        self._scheduler.pages_given(request, blocks.get_block_ids(), num_external_tokens)
+        self._origins.loads(request, num_external_tokens)
+        if self._scheduler is not None:  # vLLM does not let us delay a request that skips its prefix cache.
+            self._scheduler.pages_given(request, blocks.get_block_ids(), num_external_tokens)
 
     def request_finished_all_groups(
         self, request: Request, block_ids: tuple[list[int], ...]
@@ -129,6 +132,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         return self.request_finished_all_groups(request, (block_ids,))
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Transfers:
+        self._origins.step(scheduler_output)
         transfers = self._scheduler.step(scheduler_output) if self._scheduler else Transfers()
         transfers.wants_parts = self._scheduler is None or bool(self._early)
         return transfers
@@ -188,6 +192,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
                 self._settings,
                 ranks,
                 self._kv_cache_manager,
+                self._origins,
                 self._media,
                 self._recorder,
                 self._publisher,

@@ -1,29 +1,35 @@
 """Ends a prefill engine's answer only once its state is in the pool, so that the decoder behind it hits.
 
 A proxy asks a prefill engine for one token, and goes to the decoder as soon as that answer has ended. The
-token leaves at once and the engine goes on with other requests: only the word that the answer has ended is
-kept back. vLLM gives a connector no say in that, so this wraps the scheduler's outputs.
+engine goes on with other requests, and only that answer is kept back. It is kept whole, since the front end
+reads a token in the light of why the answer ended. vLLM gives a connector no say in that, so this wraps the
+scheduler's outputs.
 """
 
 import dataclasses
 import functools
+import itertools
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
+import numpy as np
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine import EngineCoreOutput, EngineCoreOutputs
+from vllm.v1.outputs import LogprobsLists
 from vllm.v1.request import Request
 
-# The fields of an output that the front end reads only from a request's last.
-_OF_THE_END = ("finish_reason", "stop_reason", "trace_headers", "ec_transfer_params", "spec_decode_metrics")
+
+class _Answer(NamedTuple):
+    output: EngineCoreOutput
+    logprobs: LogprobsLists | None  # 0.36 packs them for the whole batch. 0.32 has them in the output.
 
 
 @dataclasses.dataclass
 class _End:
     client: int
-    output: EngineCoreOutput
+    answer: _Answer
     deadline: float
 
 
@@ -47,19 +53,19 @@ class Handoffs:
         now = time.monotonic()
         kept, self._kept = self._kept, []
         for end in kept:
-            if self._is_saving(end.output.request_id):
+            if self._is_saving(request_id := end.answer.output.request_id):
                 if now < end.deadline:
                     self._kept.append(end)
                     continue
-                self._late = end.output.request_id
-            _append(outputs.setdefault(end.client, EngineCoreOutputs()), end.output)
+                self._late = request_id
+            batch = outputs.setdefault(end.client, EngineCoreOutputs())
+            _pack(batch, [*_unpack(batch), end.answer])
         for client, batch in outputs.items() if self._prefills else ():
-            for output in filter(self._must_wait, batch.outputs):
-                last = EngineCoreOutput(output.request_id, [])
-                for field in _OF_THE_END:
-                    setattr(last, field, getattr(output, field))
-                    setattr(output, field, None)
-                self._kept.append(_End(client, last, now + self._timeout))
+            answers = _unpack(batch)
+            waiting = [each for each in answers if self._must_wait(each.output)]
+            if waiting:
+                self._kept += [_End(client, each, now + self._timeout) for each in waiting]
+                _pack(batch, [each for each in answers if not self._must_wait(each.output)])
         self._prefills.clear()
 
     def _must_wait(self, output: EngineCoreOutput) -> bool:
@@ -71,10 +77,27 @@ class Handoffs:
         )
 
 
-def _append(batch: EngineCoreOutputs, output: EngineCoreOutput) -> None:
-    batch.outputs.append(output)
-    if packed := getattr(batch, "packed_logprobs", None):  # 0.36 lists where each output's logprobs begin.
-        packed.cu_num_generated_tokens.append(len(packed.logprobs))
+def _unpack(batch: EngineCoreOutputs) -> list[_Answer]:
+    packed = getattr(batch, "packed_logprobs", None)
+    return [_Answer(each, packed and packed.slice_request(at)) for at, each in enumerate(batch.outputs)]
+
+
+def _pack(batch: EngineCoreOutputs, answers: list[_Answer]) -> None:
+    batch.outputs = [each.output for each in answers]
+    if given := [each.logprobs for each in answers if each.logprobs]:
+        # Each step has as many columns as its requests asked for, and the front end ignores any more.
+        width = max(each.logprobs.shape[1] for each in given)
+
+        def joined(arrays: list[np.ndarray]) -> np.ndarray:
+            return np.concatenate([np.pad(each, [(0, 0), (0, width - each.shape[1])]) for each in arrays])
+
+        rows = [len(each.logprobs.logprobs) if each.logprobs else 0 for each in answers]
+        batch.packed_logprobs = LogprobsLists(
+            joined([each.logprob_token_ids for each in given]),
+            joined([each.logprobs for each in given]),
+            np.concatenate([each.sampled_token_ranks for each in given]),
+            list(itertools.accumulate(rows[:-1], initial=0)),
+        )
 
 
 @functools.cache

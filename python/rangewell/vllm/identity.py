@@ -69,14 +69,7 @@ def group_of(
     name, first = next(iter(pages.items()))
     # A recurrent state, or a page that is compressed or padded, counts as one token.
     states = 1 if group.manager == RECURRENT or first[0].numel() % group.block_tokens else group.block_tokens
-    layer = config.compilation_config.static_forward_context[name]
-    packing = [
-        list(pages),
-        layer.get_attn_backend().__name__,
-        getattr(layer, "isa", None),  # CPU kernels pack a page differently for each instruction set.
-        list(first.shape[1:]),
-        kv.PagedMemory([first]).packing,
-    ]
+    packing = [list(pages), *kernels_of(config, name), list(first.shape[1:]), kv.PagedMemory([first]).packing]
     layout = kv.Layout(
         model=model,
         dtype=f"{config.model_config.dtype}/{config.cache_config.cache_dtype}",
@@ -89,6 +82,13 @@ def group_of(
     )
     reach = {FULL: None, RECURRENT: 1}.get(group.manager, group.reach)
     return kv.Group(layout, group.block_tokens, reach, chunked=group.manager == CHUNKED)
+
+
+def kernels_of(config: VllmConfig, name: str) -> tuple[str, str | None]:
+    """What vLLM chose for that layer on this machine, which no setting shows."""
+    layer = config.compilation_config.static_forward_context[name]
+    # CPU kernels pack a page differently for each instruction set.
+    return layer.get_attn_backend().__name__, getattr(layer, "isa", None)
 
 
 def note_files(config: VllmConfig, weights: Weights) -> None:

@@ -16,20 +16,26 @@ from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestTracker
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
+    KVConnectorMetadata,
     KVConnectorTransferResults,
     KVConnectorWorkerMetadata,
 )
 from vllm.logger import init_logger
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
+from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from rangewell.lmcache import IDENTITY_MARK, PRIVATE_MARK
-from rangewell.vllm.identity import model_of
+from rangewell.vllm.identity import kernels_of, model_of
 from rangewell.vllm.loading import of_all_ranks
+from rangewell.vllm.origins import Origins
 from rangewell.vllm.settings import Settings
 from rangewell.vllm.watch import watched_weights
 
 _log = init_logger("vllm.rangewell")
+
+_KEEPS_NOTHING = "Rangewell will keep nothing that this engine gives to LMCache: %s"
 
 
 @dataclasses.dataclass
@@ -66,6 +72,10 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     # In the scheduler.
 
+    def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        self._origins = Origins(self._vllm_config, kv_cache_manager)
+
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
         for greeting in metadata.values():
             # MultiConnector may give us another connector's, and workers greet again after a sleep.
@@ -88,6 +98,27 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             tracker.cache_salt = self._private_salt(tracker.cache_salt, tuning, names)
         return tracker
 
+    def update_state_after_alloc(
+        self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
+    ) -> None:
+        self._origins.loads(request, num_external_tokens)
+        # LMCache only appends to these. But a request loses its pages when another connector's load fails.
+        self._get_request_tracker(request.request_id).allocated_block_ids.clear()
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
+
+    def build_connector_meta(self, scheduler_output: SchedulerOutput) -> KVConnectorMetadata:
+        """Limits the stores to known state. LMCache even counts as computed a hit that did not load."""
+        known = self._origins.step(scheduler_output)
+        trackers = [self._get_request_tracker(each) for each in scheduler_output.num_scheduled_tokens]
+        limits = [tracker.max_offload_tokens for tracker in trackers]
+        for tracker, limit in zip(trackers, limits, strict=True):
+            tokens = known.get(tracker.request_id, 0)
+            tracker.max_offload_tokens = tokens if limit is None else min(tokens, limit)
+        metadata = super().build_connector_meta(scheduler_output)
+        for tracker, limit in zip(trackers, limits, strict=True):
+            tracker.max_offload_tokens = limit
+        return metadata
+
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         if (report := connector_output.kv_connector_worker_meta) is not None:
             self.scheduler_adapter.model_name, self._shares = report.model_name, report.trusted
@@ -98,20 +129,31 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._weights = watched_weights()
-        names = of_all_ranks(self._identity())  # LMCache needs one name for them all.
+        names = of_all_ranks(self._identity(kv_caches))  # LMCache needs one name for them all.
         if all(names):
             path = self.worker_adapter.model_name.partition(IDENTITY_MARK)[0]
-            self.worker_adapter.model_name = path + IDENTITY_MARK + _digest(*names)
+            mark = IDENTITY_MARK if self._keys_tell_ranks_apart() else f"#{PRIVATE_MARK}"
+            self.worker_adapter.model_name = path + mark + _digest(*names)
         super().register_kv_caches(kv_caches)
 
-    def _identity(self) -> str:
+    def _keys_tell_ranks_apart(self) -> bool:
+        """LMCache numbers the ranks of each of its servers from 0. With MLA they all hold the same state."""
+        ranks = self.worker_adapter.parallel_strategy
+        if ranks.n_servers == 1 or ranks.mla_only:
+            return True
+        _log.warning(_KEEPS_NOTHING, "it divides its ranks among several servers, which use the same keys")
+        return False
+
+    def _identity(self, kv_caches: dict[str, torch.Tensor]) -> str:
         """Empty if there is none. This engine may not be meant for Rangewell at all, so it isn't refused."""
         model_id = self._kv_transfer_config.get_from_extra_config("rangewell.model_id", "")
         try:
-            return model_of(self._vllm_config, Settings(model_id=model_id), self._weights)
+            model = model_of(self._vllm_config, Settings(model_id=model_id), self._weights)
         except ValueError as error:
-            _log.warning("Rangewell will keep nothing that this engine gives to LMCache: %s", error)
+            _log.warning(_KEEPS_NOTHING, error)
             return ""
+        # LMCache copies a page without knowing how the layer's kernels have packed it.
+        return _digest(model, *((name, kernels_of(self._vllm_config, name)) for name in sorted(kv_caches)))
 
     def get_handshake_metadata(self) -> Named | None:
         # Some MultiConnectors would give this to NIXL in place of its own. The first Report then serves.

@@ -48,10 +48,11 @@ def _rename_on_arrival(algorithm: str) -> None:
     """A server does this on the thread that receives requests, so the scheduler does not wait for it."""
     make = Request.from_engine_core_request
 
-    def rename_and_make(request: Any, *arguments: Any, **options: Any) -> Request:
+    def rename_and_make(request: Any, block_hasher: Any, *front_ends_hashes: Any) -> Request:
         for feature in request.mm_features or ():
             feature.identifier = _name_of(feature, algorithm)
-        return make(request, *arguments, **options)
+        # On 0.36 a front end may have hashed the prompt already, with the old names.
+        return make(request, block_hasher, *(() if request.mm_features else front_ends_hashes))
 
     Request.from_engine_core_request = staticmethod(rename_and_make)
 

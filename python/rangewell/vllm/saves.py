@@ -33,8 +33,7 @@ _LEAST_TOKENS = 1024
 class _Progress:
     request: Request
     saved: int = 0  # The last checkpoint that was given to the workers.
-    # How many tokens it had given when it last began to run. None while a connector may be loading its pages.
-    ran_from: int | None = None
+    is_running: bool = False  # Otherwise it may count as computed what has yet to be loaded.
 
 
 @dataclasses.dataclass
@@ -50,6 +49,7 @@ class Saves:
         settings: Settings,
         ranks: Sequence[tuple[Part, ...]],
         blocks: BlockPool,
+        knows_page: Callable[[int], bool],
         prompts: Prompts,
         recorder: Recorder,
     ) -> None:
@@ -64,7 +64,7 @@ class Saves:
         groups = {part.table: part.group for parts in ranks for part in parts}
         self._alignment = alignment_of(list(groups.values()))
         self._anywhere = resumes_anywhere(list(groups.values()))
-        self._checkpoints = Checkpoints(blocks, groups)
+        self._checkpoints = Checkpoints(blocks, groups, knows_page)
         self._warnings = ThrottledLog(_log)
         self._progress: dict[str, _Progress] = {}
         self._prefilling: set[str] = set()
@@ -74,7 +74,6 @@ class Saves:
         self._pending_of: collections.Counter[str] = collections.Counter()
         self._orphans: dict[int, float] = {}  # The saves that hold an ended request's pages, and since when.
         self._unsent: list[Save] = []
-        self._steps_may_fail = False
 
     def __len__(self) -> int:
         return len(self._pending)
@@ -95,16 +94,13 @@ class Saves:
     def step(self, step: SchedulerOutput, tables_of: Callable[[str], Sequence[list[int]]]) -> list[Save]:
         """Returns the saves that go with this step, and prepares those of what it computes."""
         saves, self._unsent = self._unsent, []
-        # Another connector loads within a step, and only the step's output tells whether that worked.
-        self._steps_may_fail |= step.has_sync_kv_loads
         for request_id in self._progress.keys() & (step.preempted_req_ids or ()):
-            self._progress[request_id].ran_from = None
+            self._progress[request_id].is_running = False
         for request_id, tokens in step.num_scheduled_tokens.items():
             if (progress := self._progress.get(request_id)) is None:
                 continue
-            if progress.ran_from is None:
-                progress.ran_from = progress.request.num_output_tokens
-            if request_id in self._prefilling and self._has_good_pages(progress):
+            progress.is_running = True
+            if request_id in self._prefilling:
                 self._save_prefill(progress, progress.request.num_computed_tokens + tokens, tables_of)
         return saves
 
@@ -112,7 +108,7 @@ class Saves:
         self._prefilling.discard(request.request_id)
         self._refused.discard(request.request_id)
         progress = self._progress.pop(request.request_id, None)
-        if progress and self._has_good_pages(progress) and request.status != RequestStatus.FINISHED_ERROR:
+        if progress and progress.is_running and request.status != RequestStatus.FINISHED_ERROR:
             computed = request.num_computed_tokens - request.num_in_flight_tokens
             usable = self._prompts.usable_tokens(request, request.num_tokens)
             if not self._save(progress, min(computed, usable), tables):
@@ -136,11 +132,6 @@ class Saves:
                 self._pending_of -= collections.Counter([pending.save.request_id])
                 self._prefilling |= self._refused
                 self._refused.clear()
-
-    def _has_good_pages(self, progress: _Progress) -> bool:
-        return progress.ran_from is not None and (
-            not self._steps_may_fail or progress.request.num_output_tokens > progress.ran_from
-        )
 
     def _save_prefill(
         self, progress: _Progress, computed: int, tables_of: Callable[[str], Sequence[list[int]]]

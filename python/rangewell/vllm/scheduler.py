@@ -18,6 +18,7 @@ from rangewell.vllm.loads import Loads
 from rangewell.vllm.media import Media
 from rangewell.vllm.messages import Part, Reports, Transfers
 from rangewell.vllm.metrics import Recorder
+from rangewell.vllm.origins import Origins
 from rangewell.vllm.pauses import Pauses
 from rangewell.vllm.prompts import Prompts
 from rangewell.vllm.saves import Saves
@@ -31,6 +32,7 @@ class SchedulerSide:
         settings: Settings,
         ranks: Sequence[tuple[Part, ...]],
         cache: KVCacheManager,
+        origins: Origins,
         media: Media,
         recorder: Recorder,
         publisher: EventPublisher | None = None,
@@ -47,7 +49,7 @@ class SchedulerSide:
             known_tokens=media.known_tokens,
         )
         self.loads = Loads(settings, ranks, self._prompts, recorder)
-        self.saves = Saves(settings, ranks, cache.block_pool, self._prompts, recorder)
+        self.saves = Saves(settings, ranks, cache.block_pool, origins.knows_page, self._prompts, recorder)
         self._handoffs = Handoffs(cache, self.saves.is_saving, settings.handoff_timeout)
         self._pauses = Pauses(cache)
         self._admission = Admission(cache)

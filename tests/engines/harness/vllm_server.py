@@ -102,9 +102,15 @@ class VllmServer(Server):
         return Completion(self, name, self._threads.submit(self.post, path, **body))
 
     @contextlib.contextmanager
-    def decoding(self, prompt: list[int]) -> Iterator[None]:
+    def decoding(self, prompt: list[int], **fields: object) -> Iterator[None]:
         """Gives way at the first token of a long answer, whose client then leaves."""
-        body = {"prompt": prompt, "max_tokens": 2047 - len(prompt), "temperature": 0, "stream": True}
+        body = {
+            "prompt": prompt,
+            "max_tokens": 2047 - len(prompt),
+            "temperature": 0,
+            "stream": True,
+            **fields,
+        }
         with self._http.stream("POST", "/v1/completions", json=body | {"return_token_ids": True}) as response:
             lines = response.iter_lines()
             assert "token_ids" in next(lines)

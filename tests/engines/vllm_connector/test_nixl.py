@@ -41,10 +41,11 @@ def test_a_hit_ends_before_the_prompt_that_nixl_has_shortened(model, cluster, tm
 
         def answer(prompt: list[int]) -> tuple[list[int], list[int]]:
             """The decoder's tokens, and what the prefill took from the pool."""
-            decoder.empty_own_cache()
             prefill = prefiller.submit(prompt, max_tokens=1, kv_transfer_params={"do_remote_decode": True})
             decoded = decoder.submit(prompt, kv_transfer_params=prefill.body["kv_transfer_params"])
             assert decoded.loaded() == []
+            decoder.empty_own_cache()
+            assert decoded.logged("is saving") == []  # The prefill engine may have other weights.
             return decoded.tokens, prefill.loaded()
 
         for past_two_blocks, hit in [(1, BLOCK), (2, 2 * BLOCK)]:

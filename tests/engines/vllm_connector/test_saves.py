@@ -27,7 +27,8 @@ class Engine:
         self.blocks = BlockPool(64, True, 16)
         self.tables: dict[str, list[list[int]]] = {}
         ranks = [(Part(group, 0),)] * workers
-        self.saves = Saves(Settings(), ranks, self.blocks, Prompts(16, 16, lookahead), Recorder())
+        prompts = Prompts(16, 16, lookahead)
+        self.saves = Saves(Settings(), ranks, self.blocks, lambda _page: True, prompts, Recorder())
 
     def add(self, name: str, pages: list[int] | range, max_tokens: int = 99) -> Request:
         request = Request(name, [0] * (16 * len(pages) + 1), SamplingParams(max_tokens=max_tokens), None)
@@ -122,13 +123,6 @@ def test_an_aborted_requests_answer_is_saved_unless_it_has_yet_to_run_after_a_pr
     assert [save.checkpoints for save in engine.abort(request)] == [[48]] * resumed
 
 
-def test_beside_a_connector_that_loads_within_a_step_nothing_is_saved_before_the_first_token():
-    engine = Engine()
-    request = engine.add("loaded by another", [1, 2])
-    assert engine.step(request, has_sync_kv_loads=True) == engine.step(request) == []
-    assert [save.checkpoints for save in engine.step()] == [[32]]
-
-
 @pytest.mark.parametrize(("lookahead", "saved"), [(1, 32), (2, 16)])
 def test_state_that_a_draft_model_will_write_again_is_not_saved(lookahead, saved):
     assert Engine(lookahead=lookahead).prefill("drafts", [1, 2])[0].checkpoints == [saved]
@@ -144,8 +138,8 @@ def test_a_slow_pool_delays_the_end_of_one_prefill_and_not_of_those_after_it(mon
             engine.step(request := engine.add(name, [1, 2], max_tokens=1))
             handoffs.request_ended(request)
         outputs = [EngineCoreOutput(name, [0], finish_reason=FinishReason.LENGTH) for name in prefills]
-        handoffs.edit({0: EngineCoreOutputs(outputs=outputs)})
-        return [output.request_id for output in outputs if output.finished]
+        handoffs.edit({0: (batch := EngineCoreOutputs(outputs=outputs))})
+        return [output.request_id for output in batch.outputs if output.finished]
 
     assert ended_at(0, "first") == ended_at(0.9) == []
     assert ended_at(1) == ["first"]

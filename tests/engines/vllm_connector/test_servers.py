@@ -95,6 +95,26 @@ def test_a_decoder_behind_a_prefill_engine_hits_every_time(site):
         list(threads.map(as_a_proxy, [random_tokens(f"handoff {index}", 400) for index in range(12)]))
 
 
+def test_an_answer_that_waits_for_its_save_is_like_one_that_does_not(site):
+    def answer(prompt: list[int], **fields: object) -> tuple[object, ...]:
+        (choice,) = site.first.submit(prompt, max_tokens=1, **fields).body["choices"]
+        words = choice["logprobs"] and [set(each) for each in choice["logprobs"]["top_logprobs"]]
+        return (
+            choice["text"].strip(),
+            choice["token_ids"],
+            choice["finish_reason"],
+            choice["stop_reason"],
+            words,
+        )
+
+    prompt = random_tokens("stop token", 300)
+    longer = site.first.submit(prompt, max_tokens=2, logprobs=3)
+    first, likeliest = longer.tokens[0], set(longer.body["choices"][0]["logprobs"]["top_logprobs"][0])
+    with site.first.decoding(random_tokens("beside", 20), logprobs=5):  # 0.36 packs a step's logprobs.
+        assert answer(prompt, stop_token_ids=[first]) == ("", [first], "stop", first, None)
+        assert answer(prompt, logprobs=3) == (f"w{first}", [first], "length", None, [likeliest])
+
+
 def test_a_prefill_ends_once_it_is_saved_and_holds_up_no_other_request(site):
     with site.first.transfers_held():
         prefill = site.first.submit(random_tokens("stuck handoff", 400), max_tokens=1)

@@ -1,0 +1,56 @@
+"""What real vLLM gives to LMCache, and how much of that reaches the pool. Each of its ranks has a server."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from engines.harness.lmcache_server import LmcacheServer, connector_for
+from engines.harness.pool_site import PoolSite, pool_that_is_down
+from engines.harness.server import running
+from engines.harness.support import in_one_process, random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, VllmServer
+from local_pool import eventually
+
+pytestmark = pytest.mark.timeout(900)
+
+
+@pytest.fixture(scope="module", params=[in_one_process(CPU_RELEASE, "lmcache")])
+def served(request, llama, tmp_path_factory) -> Iterator[tuple[PoolSite, VllmServer]]:
+    folder, options = tmp_path_factory.mktemp("lmcache"), ["-tp=2", "--max-num-batched-tokens=400"]
+    with pool_that_is_down(folder) as (cluster, pool):
+        (site := PoolSite(cluster, pool)).heal()
+        caches = [LmcacheServer(cluster.address, folder / f"lmcache-{index}.log") for index in range(2)]
+        connector = connector_for(*caches)
+        engine = VllmServer(request.param[0], llama, folder / "vllm.log", {}, *options, connector=connector)
+        with running(*caches, engine):
+            yield site, engine
+
+
+def through_lmcache(engine: VllmServer, prompt: list[int], tokens: int) -> list[int]:
+    """The answer after a hit of so many tokens. LMCache's stores end some time after their request."""
+
+    def answer() -> list[int] | None:
+        engine.empty_own_cache()
+        usage = (completion := engine.submit(prompt, kv_transfer_params={"cached_token_stats": {}})).body
+        hit = usage["kv_transfer_params"]["cached_token_stats"]["num_lmcache_cached_tokens"]
+        return completion.tokens if hit == tokens else None
+
+    return eventually(answer)
+
+
+def test_lmcache_stores_no_chunk_before_it_is_computed(served):
+    """It counts a hit as computed, but vLLM ignores that of a request for the prompt's log-probabilities."""
+    _, engine = served
+    prompt = random_tokens("ahead", 1100)
+    right = engine.submit(prompt, cache_salt="apart").tokens
+    through_lmcache(engine, prompt[:300], 256)
+    assert engine.submit(prompt, prompt_logprobs=1).tokens == right
+    assert through_lmcache(engine, prompt, 1024) == right
+
+
+def test_ranks_that_lmcache_gives_the_same_keys_on_two_servers_stay_out_of_the_pool(served):
+    site, engine = served
+    prompt = random_tokens("two servers", 600)
+    assert engine.submit(prompt).tokens == through_lmcache(engine, prompt, 512)
+    assert "Rangewell will keep nothing that this engine gives to LMCache" in engine.log
+    assert list(site.pool.keys()) == []
