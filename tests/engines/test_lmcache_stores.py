@@ -1,8 +1,10 @@
 """What real vLLM gives to LMCache, and how much of that reaches the pool. Each of its ranks has a server."""
 
 from collections.abc import Iterator
+from unittest import mock
 
 import pytest
+from vllm.v1.outputs import KVConnectorOutput
 
 from engines.harness.lmcache_server import LmcacheServer, connector_for
 from engines.harness.pool_site import PoolSite, pool_that_is_down
@@ -10,6 +12,7 @@ from engines.harness.server import running
 from engines.harness.support import in_one_process, random_tokens
 from engines.harness.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import eventually
+from rangewell.vllm.lmcache import LMCacheMPConnector
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -54,3 +57,35 @@ def test_ranks_that_lmcache_gives_the_same_keys_on_two_servers_stay_out_of_the_p
     assert engine.submit(prompt).tokens == through_lmcache(engine, prompt, 512)
     assert "Rangewell will keep nothing that this engine gives to LMCache" in engine.log
     assert list(site.pool.keys()) == []
+
+
+@pytest.mark.parametrize(
+    ("events", "freed_by"),
+    [
+        ("ends stored loaded", "loaded"),
+        ("ends loaded stored", "loaded"),
+        ("loaded ends stored", "stored"),
+    ],
+)
+def test_a_request_that_ends_near_its_load_is_freed_once_and_after_that_load(monkeypatch, events, freed_by):
+    """vLLM frees an ended request's pages at each report of a load or a store, and dies of the second."""
+    for name in ("__init__", "update_state_after_alloc", "update_connector_output"):
+        monkeypatch.setattr(LMCacheMPConnector.__base__, name, mock.Mock(return_value=None))
+    monkeypatch.setattr(LMCacheMPConnector.__base__, "request_finished", lambda *_: (True, None))
+    connector, request = LMCacheMPConnector(), mock.Mock(request_id="leaves")
+    connector._origins, connector._get_request_tracker = mock.Mock(), mock.Mock()
+    connector.update_state_after_alloc(request, None, 256)
+
+    has_ended, frees = False, []
+    for event in events.split():
+        if event == "ends":
+            has_ended = True
+            connector.request_finished(request, [])
+            continue
+        output = KVConnectorOutput(
+            **{"finished_recving" if event == "loaded" else "finished_sending": {"leaves"}}
+        )
+        connector.update_connector_output(output)
+        if has_ended and (output.finished_recving or output.finished_sending):
+            frees.append(event)
+    assert frees == [freed_by]

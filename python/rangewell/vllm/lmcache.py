@@ -64,6 +64,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         super().__init__(*arguments, **options)
         self._engine = uuid.uuid4()
         self._shares = False  # Until the workers have named the model, and once its weights may have changed.
+        self._retrieving: set[str] = set()  # In the scheduler, the requests whose loads have yet to end.
+        self._left_early: set[str] = set()  # Those that ended meanwhile, until LMCache says that it is done.
         self._loading: dict[str, list[int]] = {}
         self._spoiled_pages: set[int] = set()
 
@@ -102,6 +104,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
         self._origins.loads(request, num_external_tokens)
+        if num_external_tokens:
+            self._retrieving.add(request.request_id)
         # LMCache only appends to these. But a request loses its pages when another connector's load fails.
         self._get_request_tracker(request.request_id).allocated_block_ids.clear()
         super().update_state_after_alloc(request, blocks, num_external_tokens)
@@ -119,7 +123,19 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             tracker.max_offload_tokens = limit
         return metadata
 
+    def request_finished(self, request: Request, block_ids: list[int]) -> tuple[bool, Any]:
+        """vLLM frees a request's pages when its load ends. LMCache would free them too, perhaps before."""
+        frees_later, parameters = super().request_finished(request, block_ids)
+        if frees_later and request.request_id in self._retrieving:
+            self._left_early.add(request.request_id)
+            return False, parameters
+        return frees_later, parameters
+
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
+        self._retrieving -= connector_output.finished_recving or set()
+        if done := self._left_early & (connector_output.finished_sending or set()):
+            self._left_early -= done
+            connector_output.finished_sending -= done
         if (report := connector_output.kv_connector_worker_meta) is not None:
             self.scheduler_adapter.model_name, self._shares = report.model_name, report.trusted
             connector_output = dataclasses.replace(connector_output, kv_connector_worker_meta=report.lmcaches)

@@ -16,10 +16,13 @@ os.environ.update(
 
 import vllm
 
+from rangewell.vllm import loads
+
 BLOCK = 128
 
 
 def main() -> None:
+    loads._BRIEF_WAIT = 60  # No step goes ahead while a match is under way, so each run takes the same steps.
     settings = {"pool": sys.argv[2], "always_load": True, "match_timeout": 60, "load_timeout": 60}
     connector = {"kv_connector": "RangewellConnector", "kv_connector_extra_config": settings}
     llm = vllm.LLM(
@@ -30,7 +33,7 @@ def main() -> None:
         max_model_len=2048,
         kv_cache_memory_bytes=32 << 20,
         gpu_memory_utilization=0.01,
-        num_gpu_blocks_override=18,
+        num_gpu_blocks_override=20,
         scheduling_policy="priority",
         long_prefill_token_threshold=2 * BLOCK,
         max_num_batched_tokens=4 * BLOCK,
@@ -52,7 +55,8 @@ def main() -> None:
     right = llm.generate(prompt("long", 1900, "apart"), greedy)[0].outputs[0].token_ids
     assert llm.reset_prefix_cache()
 
-    # Each takes two pages a step. So one finds none left, and a page more or less changes which.
+    # The long one takes 4 of the 19 pages, and then each takes 2 a step. The urgent one finds only one for
+    # its last chunk. So it takes one of the two that the other was just given, and the first stays cached.
     allocate, given = cache.allocate_slots, []
 
     def allocate_and_note(request: vllm.v1.request.Request, *arguments: object, **options: object) -> object:
@@ -62,26 +66,20 @@ def main() -> None:
 
     cache.allocate_slots = allocate_and_note
     answers, was_taken_back = {}, False
-    for attempt, short in enumerate([0, 2 * BLOCK]):
-        long = prompt("long", 1900, f"attempt {attempt}")
-        if short:
-            llm.generate({**long, "prompt_token_ids": long["prompt_token_ids"][: short + 1]}, greedy)
-        engine.add_request("long", long, greedy, priority=9)
+    engine.add_request("long", prompt("long", 1900), greedy, priority=9)
+    while not given:
+        engine.step()
+    engine.add_request("urgent", prompt("urgent", 8 * BLOCK - 20), greedy, priority=0)
+    while engine.has_unfinished_requests():
         given.clear()
-        while not given:
-            engine.step()
-        engine.add_request("urgent", prompt("urgent", 1900, f"attempt {attempt}"), greedy, priority=0)
-        while engine.has_unfinished_requests():
-            given.clear()
-            answers |= {each.request_id: each.outputs[0].token_ids for each in engine.step() if each.finished}
-            was_taken_back |= given[:2] == [(9, True), (0, False)]
-        assert llm.reset_prefix_cache()
-        (hit,) = llm.generate(long, greedy)
-        assert hit.num_cached_tokens == 1900 // BLOCK * BLOCK
-        assert hit.outputs[0].token_ids == right, "the pool has wrong state"
-        assert answers["long"] == right, "the engine's own cache had wrong state"
-        assert llm.reset_prefix_cache()
+        answers |= {each.request_id: each.outputs[0].token_ids for each in engine.step() if each.finished}
+        was_taken_back |= given[:3] == [(9, True), (0, False), (0, True)]
     assert was_taken_back
+    assert llm.reset_prefix_cache()
+    (hit,) = llm.generate(prompt("long", 1900), greedy)
+    assert hit.num_cached_tokens == 1900 // BLOCK * BLOCK
+    assert hit.outputs[0].token_ids == right, "the pool has wrong state"
+    assert answers["long"] == right, "the engine's own cache had wrong state"
 
 
 if __name__ == "__main__":
