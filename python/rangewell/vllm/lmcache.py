@@ -28,6 +28,7 @@ from vllm.v1.request import Request
 
 from rangewell.lmcache import IDENTITY_MARK, PRIVATE_MARK
 from rangewell.vllm.identity import kernels_of, model_of
+from rangewell.vllm.lmcache_pages import Copies, HeldPages
 from rangewell.vllm.loading import of_all_ranks
 from rangewell.vllm.origins import Origins
 from rangewell.vllm.settings import Settings
@@ -50,11 +51,14 @@ class Report(KVConnectorWorkerMetadata):
     lmcaches: LMCacheMPWorkerMetadata | None
     model_name: str
     trusted: bool
+    busy_pages: set[int]
 
     def aggregate(self, other: "Report") -> "Report":
         one, another = self.lmcaches, other.lmcaches
         both = one.aggregate(another) if one and another else one or another
-        return Report(both, self.model_name, self.trusted and other.trusted)
+        return Report(
+            both, self.model_name, self.trusted and other.trusted, self.busy_pages | other.busy_pages
+        )
 
 
 class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
@@ -77,6 +81,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
     def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
         super().bind_kv_cache_manager(kv_cache_manager)
         self._origins = Origins(self._vllm_config, kv_cache_manager)
+        self._held = HeldPages(kv_cache_manager.block_pool)
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
         for greeting in metadata.values():
@@ -138,13 +143,19 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             connector_output.finished_sending -= done
         if (report := connector_output.kv_connector_worker_meta) is not None:
             self.scheduler_adapter.model_name, self._shares = report.model_name, report.trusted
+            self._held.hold_only(report.busy_pages)
             connector_output = dataclasses.replace(connector_output, kv_connector_worker_meta=report.lmcaches)
         super().update_connector_output(connector_output)
+
+    def has_pending_push_work(self) -> bool:
+        """The engine then goes on stepping, and so hears when it has its pages back."""
+        return bool(super().has_pending_push_work() or (self._held and self.scheduler_adapter.is_healthy))
 
     # In each worker.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._weights = watched_weights()
+        self._copies = Copies(self.worker_adapter)
         names = of_all_ranks(self._identity(kv_caches))  # LMCache needs one name for them all.
         if all(names):
             path = self.worker_adapter.model_name.partition(IDENTITY_MARK)[0]
@@ -176,16 +187,22 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         return Named(self.worker_adapter.model_name) if get_kv_transfer_group() is self else None
 
     def start_load_kv(self, forward_context: Any, **options: Any) -> None:
-        for transfer in self._get_connector_metadata().requests:
-            if transfer.direction == "RETRIEVE":
-                self._loading[transfer.request_id] = transfer.op.flat_block_ids
         super().start_load_kv(forward_context, **options)
+        for load in self._transfers("RETRIEVE"):
+            self._loading[load.request_id] = load.op.flat_block_ids
+            if sent := self.worker_adapter.retrieve_futures.get(load.request_id):
+                self._copies.began(*sent)
 
     def wait_for_save(self) -> None:
-        for transfer in self._get_connector_metadata().requests:
-            if transfer.direction == "STORE" and not self._weights.trusted:
-                transfer.cache_salt = self._private_salt(uuid.uuid4())
+        for store in self._transfers("STORE") if not self._weights.trusted else ():
+            store.cache_salt = self._private_salt(uuid.uuid4())
         super().wait_for_save()
+        for store in self._transfers("STORE"):
+            if future := self.worker_adapter.store_futures.get(store.request_id):
+                self._copies.began(future, store.op.flat_block_ids)
+
+    def _transfers(self, direction: str) -> list[Any]:
+        return [each for each in self._get_connector_metadata().requests if each.direction == direction]
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
         results = super().get_transfer_results(finished_req_ids)
@@ -205,7 +222,9 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def build_connector_worker_meta(self) -> Report:
         lmcaches = super().build_connector_worker_meta()
-        return Report(lmcaches, self.worker_adapter.model_name, self._weights.trusted)
+        return Report(
+            lmcaches, self.worker_adapter.model_name, self._weights.trusted, self._copies.busy_pages()
+        )
 
 
 def _digest(*parts: object) -> str:
