@@ -52,6 +52,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
+| [quotas-and-disks.md](quotas-and-disks.md) | Moving a replica must not make a quota evict |
+| [room-for-copies.md](room-for-copies.md) | Only a put may overwrite what is on a drive |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
@@ -394,6 +396,19 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed
 - [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
 - [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
+- [copies-counted-against-a-quota.md](bugs/copies-counted-against-a-quota.md): A drain destroyed what a namespace with a quota had on disk
+- [outgoing-replicas-not-counted.md](bugs/outgoing-replicas-not-counted.md): A restart evicted from a namespace within its quota, and another stayed at four times its own
+- [drain-filled-the-disk-records.md](bugs/drain-filled-the-disk-records.md): A drain evicted thousands from a drive that was five sixths empty
+- [drain-overwrote-a-full-drive.md](bugs/drain-overwrote-a-full-drive.md): A drain overwrote a full drive beside an empty one
+- [no-copies-onto-empty-drives.md](bugs/no-copies-onto-empty-drives.md): Repairs and drains stopped, though the drives were nearly empty
+- [copies-took-all-that-was-saved.md](bugs/copies-took-all-that-was-saved.md): A put beside a drain evicted an object that had not been saved yet
+- [promotion-overwrote-the-drive.md](bugs/promotion-overwrote-the-drive.md): Reads alone evicted objects from a full drive
+- [busy-relay-cost-last-copies.md](bugs/busy-relay-cost-last-copies.md): A relay that was being read made puts evict last copies
+- [keeper-with-a-failed-drive.md](bugs/keeper-with-a-failed-drive.md): Last sound copies were shed for a keeper whose drive had failed
+- [keeper-cut-off-from-the-meta-servers.md](bugs/keeper-cut-off-from-the-meta-servers.md): A repair took the spare of a keeper that was cut off from the meta servers
+- [attributes-never-reached-the-disk.md](bugs/attributes-never-reached-the-disk.md): Objects with attributes were evicted beside an empty drive
+- [successor-told-too-soon.md](bugs/successor-told-too-soon.md): A namespace at its quota lost a replica when holders changed twice
+- [evicted-in-the-log-but-served.md](bugs/evicted-in-the-log-but-served.md): The replica log said "evicted" of replicas that stayed
 - [sound-disk-emptied.md](bugs/sound-disk-emptied.md): A sound disk was emptied beside kept memory, or beside an older disk
 - [disk-known-by-a-counter.md](bugs/disk-known-by-a-counter.md): Kept memory took one disk for another, and removed objects returned
 - [labels-in-reverse.md](bugs/labels-in-reverse.md): Two labels were written in reverse, and a stop took 10 s

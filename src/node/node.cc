@@ -60,7 +60,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
               .on_quota_step =
                   [this, &first_loop](uint64_t mark) {
                     first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
-                  }},
+                  },
+              .on_stale_lease = [this,
+                                 &first_loop] { first_loop.Post([this] { owner_links_->RenewLeases(); }); }},
              config.eviction_policy),
       egress_(first_loop) {}
 

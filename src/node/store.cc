@@ -160,12 +160,12 @@ bool Store::Confirm(const std::string& key, const Version& version, std::string_
 }
 
 void Store::SetReplicaSet(Replica& replica, const ReplicaSet& replica_set) {
-  if (InPolicy(replica)) namespaces_.ChangeReplicaSet(replica, replica_set);
+  if (replica.published() && replica.memory != nullptr) namespaces_.ChangeReplicaSet(replica, replica_set);
   replica.replica_set = replica_set;
 }
 
 bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
-                    const ReplicaSet& replica_set, const Origin& origin, std::optional<Age> of_copy) {
+                    const ReplicaSet& replica_set, const Origin& origin, std::optional<OfCopy> copy) {
   std::lock_guard lock(mutex_);
   Replica* found = FindComplete(key, version, digest);
   if (found == nullptr) return false;
@@ -179,8 +179,12 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   }
 
   const Time now = hooks_.now();
-  replica.last_used = now - of_copy.value_or(Age()).unused_for;
-  replica.NoteFollowers(of_copy.value_or(Age()).followers);
+  replica.last_used = now;
+  if (copy) {
+    replica.last_used -= copy->age.unused_for;
+    replica.NoteFollowers(copy->age.followers);
+    if (copy->pool_has_disks || disk_) replica.charge = Charge::kCopy;
+  }
   MakeReadable(replica, now);
   pages_since_report_ += std::max(replica.pages, 1U);
   if (pages_since_report_ > arena_->page_count() / kReportsPerTurnover) {
@@ -197,8 +201,7 @@ void Store::MakeReadable(Replica& replica, Time now) {
   allowance_.Publish(replica, memory_.Settle(replica));
   failures_.Forget(replica.version);
   namespaces_.Add(replica);
-  EnterPolicy(replica, now);
-  published_pages_ += replica.pages;
+  EnterMemory(replica, now);
   stats_.object_bytes += replica.size;
 }
 
@@ -301,8 +304,20 @@ void Store::LeavePolicy(Replica& replica) {
   namespaces_.SetEvictable(replica, false);
 }
 
+void Store::EnterMemory(Replica& replica, Time now) {
+  published_pages_ += replica.pages;
+  namespaces_.SetInMemory(replica, true);
+  if (replica.charge == Charge::kCopy) yielding_.Add(replica);
+  EnterPolicy(replica, now);
+}
+
 Pin Store::LeaveMemory(Replica& replica) {
-  if (replica.published()) published_pages_ -= replica.pages;
+  if (replica.published()) {
+    published_pages_ -= replica.pages;
+    namespaces_.SetInMemory(replica, false);
+    yielding_.Remove(replica);
+    replica.charge = Charge::kFull;
+  }
   allowance_.End(replica);
   return memory_.Erase(replica);
 }
@@ -332,10 +347,10 @@ Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_
     expiries_.Remove(replica);
     stats_.object_bytes -= replica.size;
     CountHits(replica.key(), replica.version, replica.unreported_reads);
-    namespaces_.Remove(replica);
   }
   if (disk_) disk_->tier().Erase(replica);
   Pin object = replica.memory != nullptr ? LeaveMemory(replica) : nullptr;
+  if (replica.published()) namespaces_.Remove(replica);
   index_.Erase(replica);
   return object;
 }

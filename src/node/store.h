@@ -21,6 +21,7 @@
 #include "storage/disk/disk_copy.h"
 #include "storage/eviction/policy.h"
 #include "storage/eviction/spares.h"
+#include "storage/index/age_order.h"
 #include "storage/index/failure_log.h"
 #include "storage/index/index.h"
 #include "storage/index/namespaces.h"
@@ -29,6 +30,7 @@
 
 namespace rangewell::node {
 
+using storage::Charge;
 using storage::Holding;
 using storage::Replica;
 using storage::Stage;
@@ -52,13 +54,14 @@ struct Usage {
 // sake.
 struct Room {
   uint64_t free = 0;
-  uint64_t with_spares = 0;
+  uint64_t with_spares = 0;  // Once old spares have been shed, and the drives' free room has been used.
 };
 
 // A replica as its keeper is asked about it.
 struct Spare {
   Version version;
   uint64_t fingerprint = 0;  // Of its key and manifest.
+  bool for_repair = false;
 };
 
 // What a namespace holds against its quota.
@@ -66,6 +69,7 @@ struct QuotaUse {
   struct Victim {
     uint64_t bytes = 0;
     Duration unused_for{};
+    bool yields = false;
   };
   uint64_t bytes = 0;
   uint64_t gone = 0;  // What has left so far, with surplus copies.
@@ -117,6 +121,7 @@ class Store {
     std::function<size_t()> trim_heap = storage::TrimHeap;
     std::function<void()> on_earlier_expiry = [] {};  // SweepExpired may be due sooner than it said.
     std::function<void(uint64_t mark)> on_quota_step = [](uint64_t) {};  // See Trim.
+    std::function<void()> on_stale_lease = [] {};                        // See IsInTouch.
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -154,8 +159,12 @@ class Store {
   // Or if the replica was written for another key or manifest than those that its owner names.
   bool Prepare(const std::string& key, const Version& version, std::string_view digest,
                const ReplicaSet& replica_set, const Origin& origin);
+  struct OfCopy {
+    Age age;
+    bool pool_has_disks = false;
+  };
   bool Publish(const std::string& key, const Version& version, std::string_view digest,
-               const ReplicaSet& replica_set, const Origin& origin = {}, std::optional<Age> of_copy = {});
+               const ReplicaSet& replica_set, const Origin& origin = {}, std::optional<OfCopy> copy = {});
   // False unless it is published.
   bool Confirm(const std::string& key, const Version& version, std::string_view digest,
                const ReplicaSet& replica_set);
@@ -192,6 +201,9 @@ class Store {
 
   // A keeper's answer: whether another node may shed its spare of this replica.
   bool WillKeep(const Spare& spare);
+  // Whether the version's owner has answered within the last half second. If it soon will not have, this
+  // calls `on_stale_lease`.
+  bool IsInTouch(const Version& version);
 
   // For the Shedder. Each takes a keeper's address. Shed ends the question that TakeOffers began. A spare
   // that is not `kept`, or whose keeper is silent, is in doubt, and counts as a last copy.
@@ -201,15 +213,16 @@ class Store {
   bool StillDoubts(const std::string& address);  // If not, the keeper's silence is forgotten.
   void EndDoubts(const std::string& address);
 
-  // A repair may not cost an object its last copy, so it takes only free memory and that of old spares.
+  // A repair may not cost an object its last copy, so it takes only free memory, that of old spares, and that
+  // of replicas which a drive has, if others can be saved in their place at no loss.
   Room room();
   bool OfferForRepair(const Version& repaired,
-                      uint64_t bytes);  // Says whether there are answers to wait for.
+                      uint64_t bytes);  // Says whether there are answers or saves to wait for.
 
   // Evicts a namespace's replicas while that takes its bytes no further than `gone`, and gives nothing if it
   // must be called again to finish. `on_quota_step` is called when the bytes that it gives have changed by
-  // `step`.
-  std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step);
+  // `step`. Those that yield go first.
+  std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step, bool only_yielding = false);
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
@@ -300,7 +313,9 @@ class Store {
   void EnterPolicy(Replica& replica, Time now);
   void ReturnToPolicy(Replica& replica);
   void LeavePolicy(Replica& replica);
+  void EnterMemory(Replica& replica, Time now);
   Pin LeaveMemory(Replica& replica);
+  Pin Yield(Replica& replica);
   bool MustStay(const Replica& replica) const;
   storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark = {});
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
@@ -340,6 +355,7 @@ class Store {
   storage::Allowance allowance_;
   const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
+  storage::AgeOrder yielding_;  // It also has some that have since lost their copies on a drive.
   storage::FailureLog failures_;
   Expiries expiries_;  // It has every published replica that expires.
   Time next_expiry_ = kNever;
@@ -347,6 +363,7 @@ class Store {
   uint64_t hits_ = 0;
   size_t published_pages_ = 0;
   Time next_trim_ = kLongAgo;
+  Time stale_lease_noted_ = kLongAgo;
   std::vector<Loss> losses_;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;

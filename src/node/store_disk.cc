@@ -7,10 +7,15 @@ using storage::DiskCopy;
 using storage::DiskLog;
 using storage::DiskPin;
 using storage::DiskTier;
+using enum DiskTier::Saving;
 
 // This share of memory is saved ahead of need. A burst of puts loses objects only once it has outrun the
 // drives by that much.
 constexpr size_t kOutgoingOneIn = 8;
+// Copies and promotions leave this share free or saved, so that the next put need not evict what is unsaved.
+constexpr size_t kKeptForPutsOneIn = 16;
+// Looking for something that a drive will take, copies make no more than this share outgoing in vain.
+constexpr size_t kMaxDeclinedOneIn = 4;
 constexpr size_t kLargestPromotionOneIn = 16;
 // As ReadHistory counts them. That takes three reads within about a second, or more over several.
 constexpr double kPromoteFromReads = 2.5;
@@ -18,28 +23,71 @@ constexpr double kPromoteFromReads = 2.5;
 }  // namespace
 
 // What this put takes should have been saved for the last one, so there must be as much again for the next.
-void Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count) {
-  const size_t wanted = 2 * page_count + store_.arena_->page_count() / kOutgoingOneIn;
-  while (true) {
+// Only a put may have a save overwrite another object.
+bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier::Saving saving) {
+  for (size_t steps = 0;; ++steps) {
     std::lock_guard lock(store_.mutex_);
-    if (store_.arena_->free_pages() + store_.spares_.leaving_pages() + tier_.outgoing_pages() >= wanted)
-      return;
-    const auto [replica, unfinished] = store_.ChooseVictim();
-    if (replica == nullptr && !unfinished) return;
-    if (replica == nullptr) continue;
-    if (arrival.cause == Arrival::kRepair) {
-      if (tier_.FreeBytes(store_.arena_->page_size()) < replica->size) return;
-    } else if (store_.spares_.Offer(*replica, arrival)) {
-      continue;
+    const auto [replica, unfinished] = ChooseToSave(page_count, saving);
+    // A repair runs on the thread that sends heartbeats.
+    if ((replica == nullptr && !unfinished) || (saving == kForCopy && steps >= kReplicasPerLock)) {
+      if (tier_.awaiting_room().count > 0) tier_.Wake();  // Objects may have left the drives meanwhile.
+      return tier_.unsaved().count > 0;
     }
+    if (replica == nullptr) continue;
+    if (arrival.cause != Arrival::kRepair && store_.spares_.Offer(*replica, arrival)) continue;
     store_.LeavePolicy(*replica);
-    tier_.Admit(*replica);
+    tier_.Admit(*replica, saving);
   }
 }
 
-size_t Store::Disk::PagesForRepairs() const {
-  const uint64_t page_size = store_.arena_->page_size();
-  return std::min<uint64_t>(tier_.saved_pages(), tier_.FreeBytes(page_size) / page_size);
+// Nothing if enough is outgoing, for the pages and for the allowance alike.
+storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(size_t page_count, DiskTier::Saving saving) {
+  const DiskTier::Amount coming =
+      tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() : tier_.declined());
+  const bool lacks_pages = store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages <
+                           2 * page_count + store_.arena_->page_count() / kOutgoingOneIn;
+  const storage::Allowance& allowance = store_.allowance_;
+  const size_t needed = allowance.used() + allowance.limit() / kOutgoingOneIn;
+  const size_t there = allowance.limit() + store_.spares_.leaving_overhead() + coming.overhead;
+  if (!lacks_pages &&
+      (needed <= there || needed <= there + allowance.BorrowableBytes(store_.relays_.reserve())))
+    return {};
+  if (saving == kForCopy && !CanSaveForCopies()) return {};
+  if (saving == kForPut && tier_.StopAwaitingRoom()) return {.unfinished = true};
+  if (lacks_pages) return store_.ChooseVictim();
+  for (const uint64_t mark : allowance.FurthestOverFirst()) {
+    if (const auto choice = store_.ChooseVictim(mark); choice.replica != nullptr || choice.unfinished)
+      return choice;
+  }
+  return {};
+}
+
+void Store::Disk::SaveIfThereIsRoom(Replica& replica) {
+  if (replica.outgoing || tier_.FreeBytes(store_.arena_->page_size()) < replica.size) return;
+  store_.LeavePolicy(replica);
+  tier_.Admit(replica, kForCopy);
+}
+
+// The relays' reserve is free, and serves as part of it.
+size_t Store::Disk::PagesKeptForPuts() const {
+  const size_t share = store_.arena_->page_count() / kKeptForPutsOneIn;
+  return share - std::min(share, store_.relays_.reserve());
+}
+
+bool Store::Disk::CanSaveForCopies() const {
+  return tier_.FreeBytes(store_.arena_->page_size()) > 0 &&
+         tier_.declined().pages < store_.arena_->page_count() / kMaxDeclinedOneIn &&
+         tier_.declined().overhead < store_.allowance_.limit() / kMaxDeclinedOneIn;
+}
+
+Store::Disk::ForCopies Store::Disk::RoomForCopies() const {
+  const size_t free = tier_.FreeBytes(store_.arena_->page_size()) / store_.arena_->page_size();
+  const auto beyond = [](size_t amount, size_t kept) { return amount - std::min(amount, kept); };
+  const auto takeable = [&](size_t pages) { return std::min(free, beyond(pages, PagesKeptForPuts())); };
+  const size_t now = takeable(tier_.saved().pages);
+  const size_t later = CanSaveForCopies() ? takeable(store_.published_pages_ - tier_.declined().pages) : now;
+  return {now, free > 0 ? beyond(tier_.saved().overhead, store_.allowance_.limit() / kKeptForPutsOneIn) : 0,
+          later - now};
 }
 
 Pin Store::Disk::Demote(Replica& replica) {
@@ -80,14 +128,26 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   if (replica == nullptr || (job.from && !succeeded)) return;
   if (job.from) return tier_.Moved(*replica, job.copy);
   if (!succeeded) return tier_.EraseCopy(*replica);
+  const Arrival why = WhySaving(replica->version);
   tier_.Saved(*replica);
-  KeepToAllowance(job.copy->version);
+  if (replica->charge == Charge::kWaived && replica->outgoing) {
+    Demote(*replica);
+  } else {
+    if (replica->charge == Charge::kWaived) store_.namespaces_.SetCharge(*replica, Charge::kCopy);
+    store_.yielding_.Add(*replica);
+  }
+  // A save for a copy began only when there was room for it, which a put's must not take meanwhile.
+  KeepToAllowance(why, why.cause == Arrival::kPut ? tier_.heap_being_saved() : 0);
+}
+
+Arrival Store::Disk::WhySaving(const Version& version) const {
+  return {version, tier_.IsSavingForCopy(version) ? Arrival::kRepair : Arrival::kPut};
 }
 
 // The records and manifests of what is on the drives have an allowance of their own, as large as memory's.
-void Store::Disk::KeepToAllowance(Version for_version) {
-  while (tier_.heap_bytes() > storage::Allowance::BaseFor(store_.capacity()))
-    LoseCopy(*tier_.OldestOn(nullptr), for_version);
+void Store::Disk::KeepToAllowance(const Arrival& room_for, size_t reserved) {
+  while (tier_.copies() > 0 && tier_.heap_bytes() + reserved > tier_.heap_limit())
+    LoseCopy(*tier_.OldestOn(nullptr), room_for);
 }
 
 void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {
@@ -95,19 +155,20 @@ void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {
     std::lock_guard lock(store_.mutex_);
     Replica* oldest = tier_.OldestOn(&log);
     if (oldest == nullptr || log.StillHas(*tier_.Open(*oldest))) return;
-    LoseCopy(*oldest, for_version);
+    LoseCopy(*oldest, WhySaving(for_version));
   }
 }
 
-void Store::Disk::LoseCopy(Replica& replica, const Version& for_version) {
+void Store::Disk::LoseCopy(Replica& replica, const Arrival& room_for) {
   tier_.EraseCopy(replica);
   if (replica.memory != nullptr) return;
   ++store_.stats_.disk_evictions;
-  store_.Evict(replica, {for_version});
+  store_.Evict(replica, room_for);
 }
 
 void Store::Disk::Unreadable(const DiskCopy& copy) {
   std::lock_guard lock(store_.mutex_);
+  tier_.NoteUnreadable(copy.log, Now());
   Replica* replica = tier_.Find(copy);
   if (replica == nullptr) return;
   if (replica->memory != nullptr) return tier_.EraseCopy(*replica);
@@ -128,11 +189,21 @@ void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskPin& copy)
 bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
   std::lock_guard making_room(store_.room_mutex_);
   const size_t page_count = store_.arena_->PagesFor(copy.manifest->size());
-  SaveAhead({copy.version}, page_count);
-  while (!store_.WillHaveRoomFor(page_count)) {
+  SaveAhead({copy.version}, page_count, kForCopy);
+  const auto must_stay = std::bind_front(&Store::MustStay, &store_);
+  while (true) {
+    const bool has_pages = store_.WillHaveRoomFor(page_count);
     Pin demoted;  // Freed after the lock is released.
     std::lock_guard lock(store_.mutex_);
-    Replica* saved = tier_.NextToLeave(DiskTier::Among::kSaved, std::bind_front(&Store::MustStay, &store_));
+    if (has_pages && store_.WithinAllowance()) break;
+    Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts()
+                         ? tier_.NextToLeave(DiskTier::Among::kSaved, must_stay)
+                         : nullptr;
+    if (saved == nullptr) {  // The drives are full, so one that was promoted earlier makes way.
+      saved = store_.yielding_.Oldest(MarkOf(copy.version), [&](const Replica& replica) {
+        return replica.outgoing || replica.BeingRead(Now()) || must_stay(replica) || !tier_.Open(replica);
+      });
+    }
     if (saved == nullptr) return false;
     demoted = Demote(*saved);
   }
@@ -178,8 +249,8 @@ void Store::Disk::EndPromotion(bool filled) {
   ++store_.stats_.promotions;
   store_.memory_.Admit(*replica, object);
   store_.allowance_.Readmit(*replica, store_.memory_.Settle(*replica));
-  store_.published_pages_ += replica->pages;
-  store_.EnterPolicy(*replica, Now());
+  store_.EnterMemory(*replica, Now());
+  store_.yielding_.Add(*replica);
 }
 
 }  // namespace rangewell::node

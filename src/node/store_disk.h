@@ -11,10 +11,11 @@ namespace rangewell::node {
 class Store::Disk final : private storage::DiskLog::Owner {
  public:
   Disk(Store& store, const storage::DiskOptions& options, uint64_t log_id)
-      : store_(store), tier_(options, log_id, *this) {}
+      : store_(store), tier_(options, log_id, storage::Allowance::BaseFor(store.capacity()), *this) {}
 
   // Without the store's lock. Has enough be outgoing for this many pages and for the puts that follow.
-  void SaveAhead(const Arrival& arrival, size_t page_count);
+  // Says whether saves are then under way.
+  bool SaveAhead(const Arrival& arrival, size_t page_count, storage::DiskTier::Saving saving);
 
   // These are for DiskLabels, and are without the lock too.
   struct Recovered {
@@ -39,6 +40,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // These two are for kept memory. The first comes before Recover, and the second once the drives have
   // stopped.
   void ExpectLabels(std::vector<storage::KeptLabel> kept) { kept_labels_ = std::move(kept); }
+  // Before Recover, for kept memory that did not fit. The observer is told if a drive turns out to have it.
+  void NoteEvictedAtStart(const Version& version) { evicted_at_start_.insert(version); }
   std::vector<storage::KeptLabel> LabelsToKeep();
   void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
   void Disown(const storage::DiskLog& log, uint32_t shard);
@@ -49,8 +52,15 @@ class Store::Disk final : private storage::DiskLog::Owner {
   storage::DiskTier& tier() { return tier_; }
   // For a replica that is in memory and has been saved. It stays listed.
   Pin Demote(Replica& replica);
-  // Those of saved replicas that a repair may take, since others can be saved in their place at no loss.
-  size_t PagesForRepairs() const;
+  // For one in memory. It leaves that once it has been saved.
+  void SaveIfThereIsRoom(Replica& replica);
+  // What copies may take from saved replicas, since others can be saved in their place at no loss.
+  struct ForCopies {
+    size_t pages = 0;
+    size_t overhead = 0;       // Of memory's allowance.
+    size_t pages_to_come = 0;  // After SaveAhead.
+  };
+  ForCopies RoomForCopies() const;
   // A replica that is not in memory has been read.
   void ConsiderPromoting(const Replica& replica, const storage::DiskPin& copy);
 
@@ -72,8 +82,12 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void AddCopy(storage::DiskLog& log, storage::Listing& listing);
   Stamp StampOn(const storage::DiskLog& log, const Replica& replica) const;
   void DisownCopy(Replica& replica);
-  void KeepToAllowance(Version for_version);
-  void LoseCopy(Replica& replica, const Version& for_version);
+  size_t PagesKeptForPuts() const;
+  bool CanSaveForCopies() const;
+  storage::EvictionPolicy::Choice ChooseToSave(size_t page_count, storage::DiskTier::Saving saving);
+  void KeepToAllowance(const Arrival& room_for, size_t reserved = 0);
+  void LoseCopy(Replica& replica, const Arrival& room_for);
+  Arrival WhySaving(const Version& version) const;
 
   bool TakePagesToPromote(const storage::DiskCopy& copy, PageRuns& pages);
   void BeginPromotion(const storage::DiskPin& copy);
@@ -86,6 +100,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   bool promoting_ = false;                           // One at a time.
   std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
   std::vector<storage::KeptLabel> kept_labels_;
+  std::set<Version> evicted_at_start_;
   std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.
 };
 

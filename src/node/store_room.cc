@@ -7,6 +7,7 @@ namespace rangewell::node {
 namespace {
 
 using Among = storage::DiskTier::Among;
+using enum storage::DiskTier::Saving;
 
 // Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
 constexpr size_t kReserveOneIn = 128;
@@ -30,12 +31,19 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
   // reserve.
   if (arrival.cause == Arrival::kRepair && arena_->PagesFor(room().free) < page_count) return false;
+  if (disk_) disk_->SaveAhead(arrival, page_count, arrival.cause == Arrival::kPut ? kForPut : kForCopy);
   if (!MakeAllowance(arrival, awaited)) return false;
-  if (disk_) disk_->SaveAhead(arrival, page_count);
   // The reserve is kept if it can be, but is no reason to refuse an object.
   while (!WillHaveRoomFor(page_count)) {
-    bool shed = relays_.pages() > relays_.reserve() && relays_.Shed();
-    if (!shed && !GiveUpOne(arrival, Lacking::kPages)) break;
+    if (relays_.pages() > relays_.reserve()) {
+      if (relays_.Shed()) continue;
+      // Their pages come back once their readers have been cut off.
+      if (relays_.GiveWay()) hooks_.on_preempted();
+      if (arena_->free_pages() >= page_count) break;
+      awaited.keepers = awaited.may_await_keepers;
+      if (awaited.keepers) return false;
+    }
+    if (!GiveUpOne(arrival, Lacking::kPages)) break;
   }
   return AllocateOrCompact(arrival, name_space, page_count, pages, awaited, in_the_way);
 }
@@ -81,27 +89,6 @@ storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark
   return mark ? policy_->ChooseVictim(search) : storage::ChooseFairly(*policy_, namespaces_, search);
 }
 
-// Its victims are not saved to a drive, where they would take others' room. Nor do their ages count, since
-// those say whether the pool is too small.
-std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step) {
-  for (size_t left = kReplicasPerLock; left > 0; --left) {
-    Pin victim;  // Freed after the lock is released.
-    std::lock_guard lock(mutex_);
-    const auto [replica, unfinished] = ChooseVictim(mark);
-    if (unfinished) break;
-    const Time now = hooks_.now();
-    QuotaUse use{namespaces_.CountedBytes(mark), namespaces_.BytesGone(mark)};
-    if (replica == nullptr || use.gone >= gone || use.gone + replica->size > gone) {
-      if (replica != nullptr) use.next = {replica->size, now - replica->last_used};
-      namespaces_.SetAlarm(mark, step);
-      return use;
-    }
-    if (replica->BeingRead(now)) left = 1;  // Choosing it took a pass over all the others.
-    victim = DemoteOrLose(*replica, {});
-  }
-  return std::nullopt;
-}
-
 // Offers a spare, or else evicts, or at least gets nearer to one of them.
 bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
   Pin victim;  // Freed after the lock is released.
@@ -116,6 +103,10 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
   const auto give_up = [&](std::optional<uint64_t> mark) {
     if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
     if (!mark && take_outgoing(Among::kAllButSaving)) return true;
+    if (Replica* outgoing = mark && disk_ ? disk_->tier().OldestOutgoing(*mark, must_stay) : nullptr) {
+      victim = Evict(*outgoing, arrival);
+      return true;
+    }
     const auto [replica, unfinished] = ChooseVictim(mark);
     if (replica == nullptr) return unfinished;
     if (!may_offer || !spares_.Offer(*replica, arrival)) victim = Evict(*replica, arrival);
@@ -151,21 +142,24 @@ Room Store::room() {
   std::lock_guard lock(mutex_);
   // The next put would evict to get the relays' reserve back.
   const size_t reserve = index_.size() > allowance_.unpublished() ? relays_.reserve() : 0;
-  const size_t saved = disk_ ? disk_->PagesForRepairs() : 0;
-  const size_t unused = WithinAllowance() ? arena_->free_pages() + relays_.pages() + saved : reserve;
+  const Disk::ForCopies saved = disk_ ? disk_->RoomForCopies() : Disk::ForCopies();
+  const size_t unused =
+      WithinAllowance(saved.overhead) ? arena_->free_pages() + relays_.pages() + saved.pages : reserve;
   const size_t spares = policy_->PagesOfOldSpares() + spares_.leaving_pages();
   const auto bytes_in = [&](size_t pages) {
     return (pages - std::min(pages, reserve)) * arena_->page_size();
   };
-  return {bytes_in(unused), bytes_in(unused + spares)};
+  return {bytes_in(unused), bytes_in(unused + spares + saved.pages_to_come)};
 }
 
 bool Store::OfferForRepair(const Version& repaired, uint64_t bytes) {
   const Room before = room();
   if (before.free >= bytes || before.with_spares < bytes) return false;
-  return OfferOldSparesUntil({repaired, Arrival::kRepair}, [&] {
-    return before.free + spares_.leaving_pages() * arena_->page_size() >= bytes;
-  });
+  const Arrival arrival{repaired, Arrival::kRepair};
+  const bool saving = disk_ && disk_->SaveAhead(arrival, arena_->PagesFor(bytes), kForCopy);
+  return OfferOldSparesUntil(
+             arrival, [&] { return before.free + spares_.leaving_pages() * arena_->page_size() >= bytes; }) ||
+         saving;
 }
 
 // A few survivors can keep much of the heap resident, so only a measurement shows what may be given back.

@@ -8,6 +8,9 @@
 namespace rangewell::node {
 namespace {
 
+// With the time for which a yes counts, no repair takes a spare over a second after its keeper was cut off.
+constexpr Duration kInTouchFor = 500ms;
+
 // A writer chooses its versions, and may have given one to two objects.
 uint64_t FingerprintOf(const Replica& replica) { return replica.key_hash() ^ StableHash(replica.digest()); }
 
@@ -21,7 +24,23 @@ bool Store::WillKeep(const Spare& spare) {
   const storage::DiskPin copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
   const bool next_victim = InPolicy(*replica) ? room_left + policy_->PagesAhead(*replica) < relays_.reserve()
                                               : !copy || storage::DiskTier::IsNearItsEnd(*copy, 32);
+  if (copy && !disk_->tier().IsSound(copy->log, hooks_.now())) return false;
   return replica->keeper == 0 && !next_victim && leases_.Cover(replica->key_hash(), hooks_.now());
+}
+
+bool Store::IsInTouch(const Version& version) {
+  std::lock_guard lock(mutex_);
+  const Replica* replica = FindPublished(version);
+  if (replica == nullptr) return false;
+  const Time now = hooks_.now();
+  const auto granted_within = [&](Duration span) {
+    return leases_.Cover(replica->key_hash(), now + kLease - span);
+  };
+  if (!granted_within(kInTouchFor / 2) && now >= stale_lease_noted_ + kInTouchFor / 2) {
+    stale_lease_noted_ = now;
+    hooks_.on_stale_lease();
+  }
+  return granted_within(kInTouchFor);
 }
 
 bool Store::MakeSpare(const Version& version, const std::string& keeper) {
@@ -60,7 +79,7 @@ std::vector<Spare> Store::TakeOffers(const std::string& address) {
   std::lock_guard lock(mutex_);
   std::vector<Spare> spares;
   for (const Replica* spare : spares_.Ask(address, kMaxSparesPerQuestion))
-    spares.push_back({spare->version, FingerprintOf(*spare)});
+    spares.push_back({spare->version, FingerprintOf(*spare), spares_.IsOfferedForRepair(*spare)});
   return spares;
 }
 

@@ -118,7 +118,9 @@ void Quotas::TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint
   const uint64_t left = use.gone() - std::min(use.gone(), before.gone);
   holder.kept = std::min(use.bytes(), before.kept - std::min(before.kept, left));
   holder.awaited = before.awaited && census < account.census;
-  if (use.has_victim()) {
+  if (use.victim_yields()) {
+    holder.victim_used = kLongAgo;
+  } else if (use.has_victim()) {
     holder.victim_used = loop_.Now() - std::chrono::microseconds(std::min<uint64_t>(
                                            use.victim_unused_us(), std::chrono::years(10) / 1us));
   }
@@ -182,14 +184,17 @@ void Quotas::Trim(uint64_t mark, Account& account) {
     Holder holder = account.Remove(node);
     const uint64_t wanted = std::min(excess, holder.bytes / kTrimOneIn);
     holder.cut = std::min(holder.bytes, std::max({wanted, holder.victim_bytes, uint64_t{1}}));
-    // As if its replicas' ages were spread evenly.
-    holder.victim_used += FromSeconds(Seconds(now - holder.victim_used) * static_cast<double>(holder.cut) /
-                                      static_cast<double>(holder.bytes));
+    const bool yields = holder.victim_used == kLongAgo;
+    if (!yields) {  // As if its replicas' ages were spread evenly.
+      holder.victim_used += FromSeconds(Seconds(now - holder.victim_used) * static_cast<double>(holder.cut) /
+                                        static_cast<double>(holder.bytes));
+    }
     holder.ordered = now;
     account.Add(node, holder);
 
     wire::Message order;
     order.mutable_trim()->set_mark(mark);
+    order.mutable_trim()->set_only_yielding(yields);
     // A surplus victim can be larger than all that counts there.
     order.mutable_trim()->set_gone(holder.gone + std::max(holder.cut, holder.victim_bytes));
     roster_[node].channel->Send(order);

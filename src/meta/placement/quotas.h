@@ -5,6 +5,9 @@
 // namespace's name would have as a key. While the sum is too large, it has the node with the least recently
 // used replica evict. No put waits for any of this, and nothing is evicted for a quota that is not exceeded.
 //
+// Replicas that can cease to count without being lost *yield* first, on whichever node: see
+// node/store_quota.cc.
+//
 // Reports are of different moments, so their sum may count a replica on both the node that it left and the
 // one that took it. A sum that is too large therefore only begins a *census*: every holder is asked again,
 // and what it has lost by the time it answers is taken off. What remains was all held when the census began.
@@ -37,11 +40,11 @@ class Quotas {
     uint64_t bytes = 0;  // These three are as it last reported.
     uint64_t gone = 0;
     uint64_t victim_bytes = 0;
-    uint64_t kept = 0;     // At least so many of `bytes` have counted since before the census began.
-    bool awaited = false;  // It has yet to answer the census.
-    Time victim_used = kNever;
-    Time ordered = kNever;  // Unless it has reported since,
-    uint64_t cut = 0;       // and to evict how much.
+    uint64_t kept = 0;          // At least so many of `bytes` have counted since before the census began.
+    bool awaited = false;       // It has yet to answer the census.
+    Time victim_used = kNever;  // kLongAgo if it yields.
+    Time ordered = kNever;      // Unless it has reported since,
+    uint64_t cut = 0;           // and to evict how much.
   };
   struct Account {
     uint64_t quota = 0;

@@ -39,15 +39,19 @@ void ReplicaSets::TellHolders(Entry& entry, const ReplicaSet& before) {
     return listens(copy) && places_gained(copy) < 0 && !roster_[copy.node].draining();
   };
   const bool newcomers_wait = std::ranges::any_of(entry.copies, still_counts);
-  const auto tell_again = [this](Entry* told, wire::Response*) {
+  // Any holder may be the successor of a member that an earlier change replaced.
+  const bool all_wait = being_replaced_.contains(entry.serial);
+  const auto tell_again = [this, serial = entry.serial](Entry* told, wire::Response*) {
+    if (--being_replaced_[serial] == 0) being_replaced_.erase(serial);
     if (told == nullptr) return;
     told->holders_out_of_date = true;
     Update(*told);
   };
   for (const Copy& copy : entry.copies) {
     if (still_counts(copy)) {
+      ++being_replaced_[entry.serial];
       catalog_.Order(copy.node, wire::Order::CONFIRM, entry, tell_again);
-    } else if (listens(copy) && (!newcomers_wait || places_gained(copy) <= 0)) {
+    } else if (listens(copy) && !all_wait && (!newcomers_wait || places_gained(copy) <= 0)) {
       catalog_.Order(copy.node, wire::Order::CONFIRM, entry, {});
     }
   }

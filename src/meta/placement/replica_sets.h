@@ -10,6 +10,8 @@
 // holder takes its place.
 #pragma once
 
+#include <map>
+
 #include "meta/index/catalog.h"
 
 namespace rangewell::meta {
@@ -42,6 +44,7 @@ class ReplicaSets {
 
   Catalog& catalog_;
   Roster& roster_;
+  std::map<uint64_t, int> being_replaced_;  // By entry's serial: the members that have yet to confirm that.
 };
 
 }  // namespace rangewell::meta

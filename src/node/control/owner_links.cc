@@ -201,6 +201,12 @@ void OwnerLinks::Heartbeat() {
   heartbeat_timer_->Set(loop_.Now() + kHeartbeatInterval, [this] { Heartbeat(); });
 }
 
+void OwnerLinks::RenewLeases() {
+  for (auto& [address, link] : links_) {
+    if (link.channel) SendHeartbeat(link);
+  }
+}
+
 void OwnerLinks::Redial(Link& link, const std::string& why) {
   link.last_named = loop_.Now();  // So that Closed keeps the link.
   link.channel->FlushLast();      // An owner that missed a response could take a new object for lost.
@@ -571,6 +577,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             .digest = order.digest(),
                             .replica_set = replica_set,
                             .origin = origin,
+                            .pool_has_disks = order.pool_has_disks(),
                             .sources = {order.sources().begin(), order.sources().end()},
                             .done = [this, &link, id](wire::Answer outcome) {
                               traffic_.repairs += outcome == wire::OK ? 1 : 0;

@@ -44,6 +44,7 @@ class OwnerLinks {
   void SweepExpired();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
+  void RenewLeases();  // Without waiting for the next heartbeat.
   RelayPuller& relay_puller() { return relay_puller_; }
   Trimmer& trimmer() { return trimmer_; }
   Shedder& shedder() { return shedder_; }

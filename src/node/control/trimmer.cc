@@ -30,7 +30,10 @@ void Trimmer::TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census
   if (census != 0) censuses_[server] = census;
   const auto watch = watches_.find(trim.mark());
   if (watch == watches_.end() || watch->second.server != server) return;
-  if (census == 0) watch->second.gone = trim.gone();
+  if (census == 0) {
+    watch->second.gone = trim.gone();
+    watch->second.only_yielding = trim.only_yielding();
+  }
   Report(trim.mark());
 }
 
@@ -63,7 +66,7 @@ void Trimmer::Run() {
     if (found == watches_.end()) continue;
     auto& [mark, watch] = *found;
     std::optional<QuotaUse> held(std::in_place);
-    if (caught_up) held = store_.Trim(mark, watch.gone, watch.step);
+    if (caught_up) held = store_.Trim(mark, watch.gone, watch.step, watch.only_yielding);
     if (!held) {
       due_.push_back(mark);
       break;
@@ -75,6 +78,7 @@ void Trimmer::Run() {
     use.set_gone(held->gone);
     if (!held->next) continue;
     use.set_has_victim(true);
+    use.set_victim_yields(held->next->yields);
     use.set_victim_bytes(held->next->bytes);
     use.set_victim_unused_us(wire::ToMicros(held->next->unused_for));
   }

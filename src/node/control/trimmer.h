@@ -30,7 +30,8 @@ class Trimmer {
   struct Watch {
     uint64_t server = 0;
     uint64_t step = 0;
-    uint64_t gone = 0;  // As in the order that is being carried out.
+    uint64_t gone = 0;  // These two are as in the order that is being carried out.
+    bool only_yielding = false;
     bool due = false;
   };
 

@@ -98,6 +98,20 @@ bool RelayCache::Shed(Time idle_since) {
   return true;
 }
 
+bool RelayCache::GiveWay() {
+  std::unique_lock lock(mutex_);
+  if (!giving_way_.expired()) return false;
+  if (relays_.empty()) return true;
+  const std::shared_ptr<Relay> relay = std::ranges::min_element(relays_, {}, [](const auto& each) {
+                                         return each.second.last_used;
+                                       })->second.relay;
+  giving_way_ = relay;
+  lock.unlock();
+  Lose(*relay);
+  Wanted(relay->options().version);  // The puller then finds it gone, and stops filling it.
+  return true;
+}
+
 bool RelayCache::MakeRoomToStay(size_t count, Time idle_since) {
   // On a node that is nearly full, the next put would take back whatever is beyond the reserve.
   while (pages_ + count > reserve() && arena_->free_pages() < count + 2 * reserve()) {

@@ -45,6 +45,10 @@ class RelayCache {
   // Gives up the relay that has been idle longest, if that is since before `idle_since`.
   bool Shed(Time idle_since = kNever);
 
+  // Ends the one that has been idle longest, though it is in use, unless the last to end in this way still
+  // is. Says whether there may be readers to cut off.
+  bool GiveWay();
+
   // Whether `count` more pages could stay, at the cost only of relays that have been idle since `idle_since`.
   bool MakeRoomToStay(size_t count, Time idle_since);
 
@@ -76,6 +80,7 @@ class RelayCache {
   std::atomic<size_t> pages_ = 0;
   std::mutex mutex_;
   std::map<Version, Cached> relays_;
+  std::weak_ptr<Relay> giving_way_;
 };
 
 }  // namespace rangewell::node

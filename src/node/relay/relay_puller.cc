@@ -54,7 +54,7 @@ void RelayPuller::Drop(const Version& version) {
 
 void RelayPuller::Pull(const Version& version) {
   auto relay = cache_.Peek(version);
-  if (!relay) return;
+  if (!relay) return void(fills_.erase(version));
   // A fill that is under way looks for more when it has finished.
   if (const auto running = fills_.find(version);
       running != fills_.end() && &running->second->relay() == relay.get())

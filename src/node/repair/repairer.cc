@@ -8,6 +8,9 @@ namespace {
 
 constexpr size_t kMaxJobs = 4096;
 constexpr Duration kIdleLimit = 1s;
+// Nothing tells it that a drive has saved enough, or that an offered spare has gone in another way.
+constexpr Duration kLookForRoomEvery = 2ms;
+constexpr Duration kAwaitRoomFor = 2s;
 constexpr Duration kHandBackEvery = 500ms;
 
 }  // namespace
@@ -87,8 +90,13 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
 
 void Repairer::MakeRoom() {
   const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
-  copy_->awaits_room = store_.OfferForRepair(jobs_.front().version, needed);
-  if (!copy_->awaits_room) store_.room().free >= needed ? Fill() : Finish(wire::MISS);
+  const Time now = connections_.loop().Now();
+  if (store_.OfferForRepair(jobs_.front().version, needed) && now < copy_->found + kAwaitRoomFor) {
+    if (!copy_->awaits_room) copy_->awaits_room = connections_.loop().NewTimer();
+    return copy_->awaits_room->Set(now + kLookForRoomEvery, [this] { MakeRoom(); });
+  }
+  copy_->awaits_room.reset();
+  store_.room().free >= needed ? Fill() : Finish(wire::MISS);
 }
 
 void Repairer::OffersEnded() {
@@ -129,7 +137,8 @@ void Repairer::OnEnd(transfer::Download::Ending ending) {
   age.unused_for += connections_.loop().Now() - copy_->found;
   if (ending != transfer::Download::Ending::kComplete) return Finish(wire::UNAVAILABLE);
   const bool published = store_.Seal(job.version, *copy_->object, copy_->manifest) &&
-                         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin, age);
+                         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin,
+                                        Store::OfCopy{age, job.pool_has_disks});
   Finish(published ? wire::OK : wire::MISS);
 }
 

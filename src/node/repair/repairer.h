@@ -21,6 +21,7 @@ class Repairer final : transfer::Download::Observer {
     std::string digest;
     ReplicaSet replica_set;
     Origin origin = {};
+    bool pool_has_disks = false;
     std::vector<std::string> sources;
     // Is told OK; UNAVAILABLE if the sources could not be read; MISS if they lack it, or there is no room;
     // RETRY if it was cancelled; or BUSY if it, or a copy before it, has waited for kRepairPatience.
@@ -44,8 +45,8 @@ class Repairer final : transfer::Download::Observer {
     std::unique_ptr<transfer::ManifestSearch> search;
     std::optional<RollCall> roll_call;
     Manifest::Ptr manifest;
-    Time found;  // The manifest, and the object's age.
-    bool awaits_room = false;
+    Time found;                              // The manifest, and the object's age.
+    std::unique_ptr<io::Timer> awaits_room;  // Null unless it does.
     Pin object;
     std::vector<transfer::Piece> pieces;
     size_t marked_parts = 0;

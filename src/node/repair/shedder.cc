@@ -9,6 +9,9 @@ namespace {
 // Any node may be a keeper, and a handshake costs as much as hundreds of questions.
 constexpr size_t kMaxIdleConnections = 1024;
 constexpr Duration kAskAgainAfter = 500ms;
+// For a keeper that is asking its own meta servers first. Each pause is twice the last.
+constexpr Duration kFirstPause = 2ms;
+constexpr int kMaxPauses = 5;
 
 }  // namespace
 
@@ -31,6 +34,7 @@ void Shedder::Send(const std::string& keeper, std::vector<Spare> spares) {
     wire::WillKeep::Replica& replica = *question.add_replicas();
     wire::SetVersion(replica.mutable_version(), spare.version);
     replica.set_fingerprint(spare.fingerprint);
+    replica.set_for_repair(spare.for_repair);
   }
   const Time now = loop_.Now();
   Exchange& exchange = exchanges_[keeper];
@@ -52,6 +56,11 @@ void Shedder::Silent(const std::string& keeper) {
 void Shedder::Answered(const std::string& keeper, const std::vector<Spare>& spares, Time asked,
                        const wire::Response* response) {
   Exchange& exchange = exchanges_.at(keeper);
+  if (response != nullptr && response->answer() == wire::RETRY && exchange.pauses < kMaxPauses) {
+    return exchange.timer->Set(loop_.Now() + kFirstPause * (1 << exchange.pauses++),
+                               [this, keeper, spares] { Send(keeper, spares); });
+  }
+  exchange.pauses = 0;
   exchange.question.reset();
   std::set<Version> kept;
   if (response == nullptr || response->kept_size() != std::ssize(spares)) {

@@ -25,6 +25,7 @@ class Shedder {
   struct Exchange {
     std::unique_ptr<transfer::NodeRequest> question;
     std::unique_ptr<io::Timer> timer;
+    int pauses = 0;            // In this question.
     Time doubts_end = kNever;  // With the first answer from then on.
   };
 

@@ -49,6 +49,8 @@ std::optional<KeptReplica> Parse(kept::Replica& record, const KeptSlabs& slabs,
   replica.holding.replica_set.assign(record.replica_set().begin(), record.replica_set().end());
   replica.holding.size = manifest->size();
   replica.holding.origin = wire::OriginOf(record.origin());
+  replica.holding.charge = static_cast<storage::Charge>(
+      std::min(record.charge(), static_cast<uint32_t>(storage::Charge::kWaived)));
   replica.holding.last_used = Time(Duration(record.last_used_ns()));
   replica.object = std::make_shared<StoredObject>(arena, storage::PageRuns(), manifest->size(),
                                                   std::string(NamespaceOf(record.key())));
@@ -105,6 +107,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
     auto& replica = static_cast<KeptReplica&>(*kept);
     if (!replica.object) {
       Report(observer, ReplicaEvent::kEvicted, replica.holding);
+      if (observer && store.disk() != nullptr) store.disk()->NoteEvictedAtStart(replica.holding.version);
       continue;
     }
     for (size_t part = 0; !replica.has_marks && part < replica.object->parts().count(); ++part)

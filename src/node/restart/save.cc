@@ -27,6 +27,7 @@ void Describe(const Holding& holding, const StoredObject& object, const storage:
     replica.add_extents(uint64_t{run.count} << arena.page_shift());
   }
   replica.mutable_marks()->Assign(object.marks().begin(), object.marks().end());
+  replica.set_charge(static_cast<uint32_t>(holding.charge));
   replica.set_last_used_ns(holding.last_used.time_since_epoch().count());
 }
 

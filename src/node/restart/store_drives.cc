@@ -74,11 +74,14 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
     return;
   }
   tier_.Adopt(*replica, std::move(copy));
-  KeepToAllowance(holding.version);
+  if (replica->memory != nullptr) store_.yielding_.Add(*replica);
+  if (evicted_at_start_.erase(holding.version) > 0) store_.Observe(ReplicaEvent::kRecovered, *replica, {});
+  KeepToAllowance({holding.version});
 }
 
 std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
   std::lock_guard lock(store_.mutex_);
+  evicted_at_start_.clear();
   return *std::exchange(recovered_, std::nullopt);
 }
 

@@ -52,9 +52,14 @@ wire::Message AnswerIdentify(Incarnation incarnation) {
 
 wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question) {
   wire::Message reply = wire::ResponseMessage(wire::OK);
-  for (const wire::WillKeep::Replica& replica : question.replicas())
-    reply.mutable_response()->add_kept(
-        store.WillKeep({wire::VersionOf(replica.version()), replica.fingerprint()}));
+  for (const wire::WillKeep::Replica& replica : question.replicas()) {
+    const Version version = wire::VersionOf(replica.version());
+    const bool kept = store.WillKeep({version, replica.fingerprint()});
+    // A keeper that no meta server hears will soon cease to serve. A repair can wait until that is ruled out.
+    const bool unsure = kept && replica.for_repair() && !store.IsInTouch(version);
+    if (unsure) reply.mutable_response()->set_answer(wire::RETRY);
+    reply.mutable_response()->add_kept(kept && !unsure);
+  }
   return reply;
 }
 

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kBlocksPerWrite = 256;
 constexpr size_t kMaxWritesAtOnce = 4;
 constexpr Duration kRestAfterFailure = 10s;
+constexpr Duration kSpentFor = 10s;
 
 // Copies blocks of an object as the format has them.
 void CopyBlocks(const StoredObject& object, uint64_t first, Buffer into) {
@@ -45,10 +46,13 @@ DiskLog::DiskLog(std::shared_ptr<Drive> drive, uint64_t log_id, double writes_pe
 // Its record and manifest stay in memory, so an object that is not much larger than they are gains nothing.
 bool DiskLog::Accepts(const Replica& replica, const Manifest& manifest) {
   const uint64_t bytes = BlocksOf(manifest.parts()) * kBlockBytes;
-  return replica.size >= kBlockBytes && manifest.bytes().size() <= replica.size / 8 &&
-         bytes <= geometry_.bytes() / 4 &&
-         manifest.bytes().size() <= geometry_.max_summary_blocks() * kBlockBytes * 3 / 4 &&
-         wear_.Allows(bytes, replica.reads() != nullptr, owner_.Now());
+  if (replica.size < kBlockBytes || manifest.bytes().size() > replica.size / 8 ||
+      bytes > geometry_.bytes() / 4 ||
+      manifest.bytes().size() > geometry_.max_summary_blocks() * kBlockBytes * 3 / 4)
+    return false;
+  const bool allowed = wear_.Allows(bytes, replica.reads() != nullptr, owner_.Now());
+  if (!allowed) spent_until_ = owner_.Now() + kSpentFor;
+  return allowed;
 }
 
 void DiskLog::Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> done) {

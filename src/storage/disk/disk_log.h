@@ -58,6 +58,9 @@ class DiskLog {
   void Wake();
   // It then takes no object. That is also so for a while after a failed write.
   bool resting() const { return away() || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
+  bool failing() const { return failing_; }  // To read.
+  // Its budget for writes has lately declined an object.
+  bool spent() const { return owner_.Now() < spent_until_.load(); }
   // Makes all that has been saved durable, and then the label. One that is still waiting for the drive is
   // skipped, as is one that a higher number has overtaken.
   void WriteLabel(const std::function<Label()>& make);
@@ -163,6 +166,7 @@ class DiskLog {
   std::atomic<uint64_t> label_tried_ = 0;
   std::atomic<bool> idle_ = true;
   std::atomic<Time> resting_until_ = kLongAgo;
+  std::atomic<Time> spent_until_ = kLongAgo;
   std::atomic<uint64_t> segments_begun_ = 0;
   std::atomic<uint64_t> segments_of_this_run_ = 0;
   std::atomic<uint64_t> bytes_being_read_ = 0;

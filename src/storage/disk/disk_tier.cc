@@ -8,6 +8,14 @@ namespace {
 
 // Its entry and DiskCopy, its places in the index, and the allocator's headers.
 constexpr size_t kBytesBesideRecord = 512;
+constexpr Duration kUnsoundFor = 1min;
+
+DiskTier::Amount AmountOf(const Replica& replica) { return {1, replica.pages, replica.overhead}; }
+
+// No less than HeapBytesOf will come to, since the overhead has the record and the manifest.
+size_t HeapBytesFor(const DiskTier::Amount& amount) {
+  return amount.overhead + amount.count * kBytesBesideRecord;
+}
 
 size_t HeapBytesOf(const Replica& replica, const DiskCopy& copy) {
   return sizeof(Replica) + replica.key().size() + copy.manifest->bytes().size() +
@@ -23,7 +31,8 @@ bool IsWithin(const DiskCopy& copy, uint64_t bytes) {
 
 }  // namespace
 
-DiskTier::DiskTier(const DiskOptions& options, uint64_t log_id, DiskLog::Owner& owner) {
+DiskTier::DiskTier(const DiskOptions& options, uint64_t log_id, size_t heap_limit, DiskLog::Owner& owner)
+    : heap_limit_(heap_limit) {
   for (const auto& drive : options.drives)
     drives_.push_back({std::make_unique<DiskLog>(drive, log_id++, options.writes_per_day, owner, counters_)});
 }
@@ -59,37 +68,66 @@ bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
   return copy.log.SegmentsLeftFor(copy) <= 1 + copy.log.geometry().segment_count / one_in;
 }
 
+bool DiskTier::IsSound(const DiskLog& log, Time now) {
+  return !log.resting() && !log.failing() && now >= DriveOf(log).unreadable_at + kUnsoundFor;
+}
+
 void DiskTier::Unqueue(Entry& entry) {
   entry.in_queue.unlink();
-  if (size_t* pages = std::exchange(entry.counted_in, nullptr)) *pages -= entry.replica->pages;
+  if (Queue* queue = std::exchange(entry.queue, nullptr))
+    queue->amount = queue->amount - AmountOf(*entry.replica);
 }
 
 void DiskTier::Requeue(Entry& entry, Queue& queue) {
   Unqueue(entry);
   if (!entry.replica->outgoing) return;
-  queue.push_back(entry);
-  entry.counted_in = &queue == &waiting_ ? &waiting_pages_ : &queue == &saved_ ? &saved_pages_ : nullptr;
-  if (entry.counted_in != nullptr) *entry.counted_in += entry.replica->pages;
-  if (&queue != &waiting_) return;
-  for (const OnDrive& drive : drives_) drive.log->Wake();
+  queue.entries.push_back(entry);
+  queue.amount = queue.amount + AmountOf(*entry.replica);
+  entry.queue = &queue;
 }
 
-void DiskTier::Admit(Replica& replica) {
+void DiskTier::Await(Entry& entry) {
+  Requeue(entry, entry.saving == Saving::kForPut ? waiting_ : awaiting_room_);
+  if (entry.replica->outgoing) Wake();
+}
+
+void DiskTier::Wake(const DiskLog* but) const {
+  for (const OnDrive& drive : drives_) {
+    if (drive.log.get() != but) drive.log->Wake();
+  }
+}
+
+void DiskTier::Admit(Replica& replica, Saving saving) {
   Entry& entry = entries_[replica.version];
   entry.replica = &replica;
+  if (!entry.copy || entry.saved()) entry.saving = saving;
   replica.outgoing = true;
-  outgoing_pages_ += replica.pages;
+  if (replica.charge != Charge::kWaived) outgoing_.Add(replica);
   // It has been used since it was saved, and deserves more time than that copy has left.
   if (entry.saved() && IsWithin(*entry.copy, replica.size)) DropCopy(entry);  // It is too late to move it.
   NoteUse(replica);
-  Requeue(entry, entry.saved() ? saved_ : entry.copy ? saving_ : waiting_);
+  entry.copy ? Requeue(entry, entry.saved() ? saved_ : saving_) : Await(entry);
+}
+
+bool DiskTier::StopAwaitingRoom() {
+  if (awaiting_room_.entries.empty()) return false;
+  Entry& entry = awaiting_room_.entries.front();
+  entry.saving = Saving::kForPut;
+  Await(entry);
+  return true;
+}
+
+bool DiskTier::IsSavingForCopy(const Version& version) const {
+  const auto found = entries_.find(version);
+  return found != entries_.end() && found->second.heap_reserved > 0 &&
+         found->second.saving == Saving::kForCopy;
 }
 
 void DiskTier::Recall(Replica& replica) {
   if (!replica.outgoing) return;
   Entry& entry = entries_.at(replica.version);
   replica.outgoing = false;
-  outgoing_pages_ -= replica.pages;
+  outgoing_.Remove(replica);
   Unqueue(entry);
   EraseIfIdle(entry);
 }
@@ -114,6 +152,7 @@ void DiskTier::DropCopy(Entry& entry) {
     bytes_ -= entry.replica->size;
     heap_bytes_ -= HeapBytesOf(*entry.replica, *entry.copy);
   }
+  heap_being_saved_ -= std::exchange(entry.heap_reserved, 0);
   entry.copy.reset();
 }
 
@@ -126,19 +165,28 @@ void DiskTier::EraseCopy(Replica& replica) {
   const auto found = entries_.find(replica.version);
   if (found == entries_.end()) return;
   DropCopy(found->second);
-  Requeue(found->second, waiting_);
+  Await(found->second);
   EraseIfIdle(found->second);
 }
 
-// Drives should fill and wear evenly. So one that is ahead leaves the work to the others, until they let a
-// backlog grow.
-Replica* DiskTier::NextFor(const DiskLog& log) const {
-  if (waiting_.empty()) return nullptr;
-  Replica* next = waiting_.front().replica;
-  const bool ahead = std::ranges::any_of(drives_, [&](const OnDrive& other) {
-    return other.log->segments_of_this_run() < log.segments_of_this_run() && !other.log->resting();
-  });
-  return ahead && waiting_pages_ - next->pages < outgoing_pages_ / 4 ? nullptr : next;
+// Free room is used before anything is overwritten, and drives should otherwise fill and wear evenly. So one
+// leaves the work to a better one, until that lets a backlog grow.
+Replica* DiskTier::NextFor(const DiskLog& log) {
+  const OnDrive& own = DriveOf(log);
+  if (!waiting_.entries.empty()) {
+    Replica* next = waiting_.entries.front().replica;
+    const auto rank = [&](const OnDrive& drive) {
+      return std::tuple(drive.log->resting(), drive.log->spent(), !HasRoom(drive, *next),
+                        drive.log->segments_of_this_run());
+    };
+    const bool best =
+        std::ranges::none_of(drives_, [&](const OnDrive& other) { return rank(other) < rank(own); });
+    if (best || waiting_.amount.pages - next->pages >= outgoing().pages / 4) return next;
+  }
+  if (awaiting_room_.entries.empty() || log.spent()) return nullptr;
+  Replica* next = awaiting_room_.entries.front().replica;
+  const bool has_heap = heap_bytes_ + heap_being_saved_ + HeapBytesFor(AmountOf(*next)) <= heap_limit_;
+  return has_heap && HasRoom(own, *next) ? next : nullptr;
 }
 
 void DiskTier::Decline(Replica& replica) { Requeue(entries_.at(replica.version), declined_); }
@@ -148,6 +196,8 @@ DiskLog::Job DiskTier::BeginSaving(Replica& replica, const StoredObject& object,
   entry.copy = std::make_shared<DiskCopy>(
       DiskCopy{log, replica.version, object.name_space(), object.manifest(), object.manifest_checksum()});
   Requeue(entry, saving_);
+  heap_being_saved_ += entry.heap_reserved = HeapBytesFor(AmountOf(replica));
+  if (waiting_.amount.count + awaiting_room_.amount.count > 0) Wake(&log);  // The next may suit another.
   OnDrive& drive = DriveOf(log);
   drive.moved_ahead -= std::min(drive.moved_ahead, replica.size);
   return {entry.copy, replica.ToHolding()};
@@ -161,6 +211,7 @@ Replica* DiskTier::Find(const DiskCopy& copy) const {
 void DiskTier::Saved(Replica& replica) {
   Entry& entry = entries_.at(replica.version);
   OnDrive& drive = DriveOf(entry.copy->log);
+  heap_being_saved_ -= std::exchange(entry.heap_reserved, 0);
   drive.entries.push_back(entry);
   ++drive.count;
   drive.live.Add(entry.copy->id);
@@ -216,32 +267,55 @@ void DiskTier::Moved(Replica& replica, std::shared_ptr<DiskCopy> copy) {
   Adopt(replica, std::move(copy));
 }
 
-// A little is left for what fills blocks up, and for moves.
+// Enough is left that no save sets moves off, and that a later one still has room for them.
+uint64_t DiskTier::FreeBytesOn(const OnDrive& drive) {
+  const Geometry& geometry = drive.log->geometry();
+  const uint64_t left = drive.entries.empty() ? geometry.segment_count
+                                              : drive.log->SegmentsLeftFor(*drive.entries.front().copy);
+  const uint64_t bytes =
+      (left - std::min(left, 2 + geometry.segment_count / 32)) * geometry.segment_blocks * kBlockBytes;
+  return bytes - std::min(bytes, drive.used.empty() ? 0 : drive.largest_used * 17 / 8);
+}
+
+// Each segment that it lies in keeps room for its manifest.
+bool DiskTier::HasRoom(const OnDrive& drive, const Replica& replica) {
+  const bool long_manifest = replica.overhead > drive.log->geometry().segment_blocks * kBlockBytes / 16;
+  return FreeBytesOn(drive) > replica.size + (long_manifest ? replica.size : replica.size / 8);
+}
+
+// What fills blocks up can make an object take twice its size, or a little more.
 uint64_t DiskTier::FreeBytes(uint64_t page_size) const {
+  if (heap_bytes_ + HeapBytesFor(unsaved()) + heap_limit_ / 1024 > heap_limit_) return 0;
   uint64_t bytes = 0;
-  for (const OnDrive& drive : drives_) {
-    if (drive.log->resting()) continue;
-    const Geometry& geometry = drive.log->geometry();
-    const uint64_t left = drive.entries.empty() ? geometry.segment_count
-                                                : drive.log->SegmentsLeftFor(*drive.entries.front().copy);
-    bytes += (left - std::min(left, 2 + geometry.segment_count / 32)) * geometry.segment_blocks * kBlockBytes;
-  }
-  return bytes - std::min(bytes, 2 * (outgoing_pages_ - saved_pages_) * page_size);
+  for (const OnDrive& drive : drives_)
+    bytes += drive.log->resting() || drive.log->spent() ? 0 : FreeBytesOn(drive);
+  return bytes - std::min(bytes, 2 * unsaved().pages * page_size);
+}
+
+Replica* DiskTier::OldestOutgoing(uint64_t mark, absl::FunctionRef<bool(const Replica&)> must_stay) const {
+  // One that may yet be saved goes last.
+  Replica* settled = outgoing_.Oldest(mark, [&](const Replica& replica) {
+    const Queue* queue = entries_.at(replica.version).queue;
+    return (queue != &saved_ && queue != &declined_) || must_stay(replica);
+  });
+  return settled != nullptr ? settled : outgoing_.Oldest(mark, must_stay);
 }
 
 // Of those that wait, the last is the least likely to be saved in time.
 Replica* DiskTier::NextToLeave(Among among, absl::FunctionRef<bool(const Replica&)> must_stay) const {
-  const auto first_in = [&](const auto& begin, const auto& end) {
+  const auto first_in = [&](const auto& entries) {
     const auto found =
-        std::find_if(begin, end, [&](const Entry& entry) { return !must_stay(*entry.replica); });
-    return found != end ? found->replica : nullptr;
+        std::ranges::find_if(entries, [&](const Entry& entry) { return !must_stay(*entry.replica); });
+    return found != entries.end() ? found->replica : nullptr;
   };
-  if (among == Among::kSaving) return first_in(saving_.begin(), saving_.end());
-  Replica* saved = first_in(saved_.begin(), saved_.end());
+  if (among == Among::kSaving) return first_in(saving_.entries);
+  Replica* saved = first_in(saved_.entries);
   if (among == Among::kSaved) return saved;
-  Replica* declined = first_in(declined_.begin(), declined_.end());
+  Replica* declined = first_in(declined_.entries);
   if (declined != nullptr && (saved == nullptr || declined->last_used < saved->last_used)) return declined;
-  return saved != nullptr ? saved : first_in(waiting_.rbegin(), waiting_.rend());
+  if (saved != nullptr) return saved;
+  Replica* waiting = first_in(awaiting_room_.entries);
+  return waiting != nullptr ? waiting : first_in(std::views::reverse(waiting_.entries));
 }
 
 Replica* DiskTier::OldestOn(const DiskLog* log) const {

@@ -3,6 +3,9 @@
 // The replicas that memory would evict next are taken from its policy ahead of need, and are then *outgoing*:
 // still in memory and readable, while they wait for a drive, are being saved, or have been saved or declined.
 // So a put finds memory that it can have at once, and never waits for a drive.
+//
+// Only a save for a put may cost another object. One for a copy *awaits room*: a drive that can take it
+// without overwriting anything, and heap for its record. See journal/room-for-copies.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -12,18 +15,39 @@
 #include <set>
 
 #include "storage/disk/disk_log.h"
+#include "storage/index/age_order.h"
 
 namespace rangewell::storage {
 
 // Its user has a lock around it, and takes that in the calls that it gets as the logs' owner.
 class DiskTier {
  public:
-  DiskTier(const DiskOptions& options, uint64_t log_id, DiskLog::Owner& owner);
+  enum class Saving { kForPut, kForCopy };  // The second is for a promotion and a quota too.
+  // Of replicas in memory.
+  struct Amount {
+    size_t count = 0;
+    size_t pages = 0;
+    size_t overhead = 0;  // As in the Allowance.
+
+    Amount operator+(const Amount& b) const {
+      return {count + b.count, pages + b.pages, overhead + b.overhead};
+    }
+    Amount operator-(const Amount& b) const {
+      return {count - b.count, pages - b.pages, overhead - b.overhead};
+    }
+  };
+
+  // `heap_limit` is for the records and manifests of what is on the drives.
+  DiskTier(const DiskOptions& options, uint64_t log_id, size_t heap_limit, DiskLog::Owner& owner);
   // Without the lock. The owner gets no call after it.
   void Stop();
 
   // The replica is in memory, and becomes outgoing.
-  void Admit(Replica& replica);
+  void Admit(Replica& replica, Saving saving);
+  // The first that awaits room is now to be saved for a put. False if there is none.
+  bool StopAwaitingRoom();
+  bool IsSavingForCopy(const Version& version) const;
+  void Wake(const DiskLog* but = nullptr) const;
   // It is no longer outgoing, since it is wanted in memory or has left that. Any copy of it stays.
   void Recall(Replica& replica);
   DiskPin Open(const Replica& replica) const;  // Null unless it has been saved.
@@ -31,7 +55,7 @@ class DiskTier {
   void EraseCopy(Replica& replica);  // If it is outgoing, it waits for a drive again.
 
   // A save begins with the replica that has waited longest, and ends with Saved or EraseCopy.
-  Replica* NextFor(const DiskLog& log) const;
+  Replica* NextFor(const DiskLog& log);
   void Decline(Replica& replica);
   DiskLog::Job BeginSaving(Replica& replica, const StoredObject& object, DiskLog& log);
   Replica* Find(const DiskCopy& copy) const;  // Null if that is no longer its replica's copy.
@@ -54,16 +78,27 @@ class DiskTier {
   // The outgoing replica whose memory should be taken next, or null.
   enum class Among { kSaved, kAllButSaving, kSaving };
   Replica* NextToLeave(Among among, absl::FunctionRef<bool(const Replica&)> must_stay) const;
+  Replica* OldestOutgoing(uint64_t mark, absl::FunctionRef<bool(const Replica&)> must_stay) const;
   // The replica whose copy will be overwritten first, on that drive or on the one that has most.
   Replica* OldestOn(const DiskLog* log) const;
   // Whether the copy lies in the oldest 1/`one_in` of a full drive.
   static bool IsNearItsEnd(const DiskCopy& copy, uint64_t one_in);
+  // A drive is not sound while it fails reads, or for a while after damage or a failed write. What it has may
+  // well be lost.
+  void NoteUnreadable(const DiskLog& log, Time now) { DriveOf(log).unreadable_at = now; }
+  bool IsSound(const DiskLog& log, Time now);
 
   uint64_t capacity() const;
-  // What more could become outgoing, and be saved without overwriting a copy.
+  // About how much more could become outgoing, and be saved at no other copy's cost.
   uint64_t FreeBytes(uint64_t page_size) const;
-  size_t saved_pages() const { return saved_pages_; }  // Of those that are outgoing.
-  size_t outgoing_pages() const { return outgoing_pages_; }
+  Amount outgoing() const { return unsaved() + saved() + declined(); }
+  // These are parts of that.
+  Amount unsaved() const { return waiting_.amount + awaiting_room() + saving_.amount; }
+  Amount awaiting_room() const { return awaiting_room_.amount; }
+  Amount saved() const { return saved_.amount; }
+  Amount declined() const { return declined_.amount; }
+  size_t heap_being_saved() const { return heap_being_saved_; }  // At most.
+  size_t heap_limit() const { return heap_limit_; }
   // Of the replicas that have been saved.
   size_t copies() const { return copies_; }
   uint64_t bytes() const { return bytes_; }
@@ -72,19 +107,25 @@ class DiskTier {
 
  private:
   using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  struct Queue;
   struct Entry {
     Replica* replica = nullptr;
     std::shared_ptr<DiskCopy> copy;
-    Hook in_queue;                 // While it is outgoing.
-    size_t* counted_in = nullptr;  // The pages of that queue, if they are counted.
-    Hook on_drive;                 // Once it has been saved.
+    Saving saving = Saving::kForPut;
+    Hook in_queue;             // While it is outgoing,
+    Queue* queue = nullptr;    // and in which.
+    size_t heap_reserved = 0;  // While it is being saved.
+    Hook on_drive;             // Once it has been saved.
 
     bool saved() const { return on_drive.is_linked(); }
   };
   template <Hook Entry::*hook>
   using ListBy = boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, hook>,
                                         boost::intrusive::constant_time_size<false>>;
-  using Queue = ListBy<&Entry::in_queue>;
+  struct Queue {
+    ListBy<&Entry::in_queue> entries;
+    Amount amount;
+  };
   struct OnDrive {
     std::unique_ptr<DiskLog> log;
     ListBy<& Entry::on_drive> entries = {};  // The oldest first.
@@ -94,21 +135,25 @@ class DiskTier {
     uint64_t largest_used = 0;                         // Since there were none.
     uint64_t moved_ahead = 0;  // The bytes that have been moved, less those that have been saved since.
     bool moving = false;
+    Time unreadable_at = kLongAgo;
   };
 
   OnDrive& DriveOf(const DiskLog& log);
+  static uint64_t FreeBytesOn(const OnDrive& drive);
+  static bool HasRoom(const OnDrive& drive, const Replica& replica);
   void Unqueue(Entry& entry);
+  void Await(Entry& entry);
   void Requeue(Entry& entry, Queue& queue);
   void DropCopy(Entry& entry);
   void EraseIfIdle(Entry& entry);
 
   DiskCounters counters_;
   std::deque<OnDrive> drives_;
-  Queue waiting_, saving_, saved_, declined_;
+  Queue waiting_, awaiting_room_, saving_, saved_, declined_;
+  AgeOrder outgoing_;                 // But for the waived, which are leaving their quota without being lost.
   std::map<Version, Entry> entries_;  // Those that are outgoing or have a copy.
-  size_t outgoing_pages_ = 0;
-  size_t waiting_pages_ = 0;
-  size_t saved_pages_ = 0;
+  const size_t heap_limit_;
+  size_t heap_being_saved_ = 0;
   size_t copies_ = 0;
   uint64_t bytes_ = 0;
   size_t heap_bytes_ = 0;

@@ -66,6 +66,11 @@ void Spares::NoteRead(const Replica& replica) {
   if (replica.offered) questions_.at(&replica).room_for.reset();
 }
 
+bool Spares::IsOfferedForRepair(const Replica& spare) const {
+  const std::optional<Arrival>& room_for = questions_.at(&spare).room_for;
+  return room_for && room_for->cause == Arrival::kRepair;
+}
+
 std::vector<const Replica*> Spares::Ask(const std::string& keeper, size_t most) {
   Keeper& named = Named(keeper);
   std::vector<const Replica*> spares;

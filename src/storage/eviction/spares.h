@@ -32,6 +32,7 @@ class Spares {
   bool Offer(Replica& replica, const Arrival& room_for);
   // It has been read, so the answer to its offer is no longer wanted.
   void NoteRead(const Replica& replica);
+  bool IsOfferedForRepair(const Replica& spare) const;  // For one that is on offer.
 
   // Moves some of a keeper's offers on to those that have been asked about.
   std::vector<const Replica*> Ask(const std::string& keeper, size_t most);

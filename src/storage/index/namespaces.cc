@@ -34,19 +34,29 @@ void Namespaces::SetEvictable(const Replica& replica, bool evictable) {
   by_footprint_.erase({entry.footprint, mark});
   entry.footprint += evictable ? footprint : -footprint;
   by_footprint_.emplace(entry.footprint, mark);
-  if (const auto watch = watches_.find(mark); !evictable && watch != watches_.end())
-    watch->second.gone += replica.size;
-  if (Counts(replica.replica_set))
-    AddCountedBytes(mark, evictable ? replica.size : -replica.size, /*urgent=*/false);
 }
 
-bool Namespaces::Counts(const ReplicaSet& replica_set) const {
-  return replica_set.empty() || std::ranges::count(replica_set, incarnation_) > 0;
+void Namespaces::SetInMemory(const Replica& replica, bool in_memory) {
+  if (const auto watch = watches_.find(replica.mark()); !in_memory && watch != watches_.end())
+    watch->second.gone += replica.size;
+  if (Counts(replica.replica_set, replica.charge))
+    AddCountedBytes(replica.mark(), in_memory ? replica.size : -replica.size, /*urgent=*/false);
+}
+
+void Namespaces::SetCharge(Replica& replica, Charge charge) {
+  SetInMemory(replica, false);
+  replica.charge = charge;
+  SetInMemory(replica, true);
+}
+
+bool Namespaces::Counts(const ReplicaSet& replica_set, Charge charge) const {
+  return charge != Charge::kWaived &&
+         (replica_set.empty() || std::ranges::count(replica_set, incarnation_) > 0);
 }
 
 // Another node is about to count what has become surplus here.
 void Namespaces::ChangeReplicaSet(const Replica& replica, const ReplicaSet& next) {
-  if (const bool counts = Counts(next); counts != Counts(replica.replica_set))
+  if (const bool counts = Counts(next, replica.charge); counts != Counts(replica.replica_set, replica.charge))
     AddCountedBytes(replica.mark(), counts ? replica.size : -replica.size, /*urgent=*/!counts);
 }
 

@@ -36,17 +36,20 @@ class Namespaces {
   void Remove(const Replica& replica);
   // Whether it is among those that memory's eviction policy has.
   void SetEvictable(const Replica& replica, bool evictable);
-  // Before an evictable replica is given another set.
+  // A quota counts what is in memory, even if that is on its way to a drive.
+  void SetInMemory(const Replica& replica, bool in_memory);
+  // Before a replica in memory is given another set.
   void ChangeReplicaSet(const Replica& replica, const ReplicaSet& next);
+  void SetCharge(Replica& replica, Charge charge);  // For one in memory.
   void CountHits(std::string_view key, const Version& version, uint32_t hits);
   void CountEviction(const Replica& replica) { ++At(replica.mark()).figures.evictions; }
 
   Entry& At(uint64_t mark) { return entries_.at(mark); }
-  uint64_t CountedBytes(uint64_t mark) const;  // Those that are evictable, and not surplus.
+  uint64_t CountedBytes(uint64_t mark) const;  // Those that are in memory, and neither surplus nor waived.
   auto LargestFirst() const { return by_footprint_ | std::views::reverse | std::views::values; }
   std::vector<NamespaceStatus> List() const;
 
-  // The bytes that have ceased to be evictable, since this was first asked of the namespace.
+  // The bytes that have left memory or been waived, since this was first asked of the namespace.
   uint64_t BytesGone(uint64_t mark) { return watches_[mark].gone; }
   // Has `on_alarm` called once, when the namespace's counted bytes have changed by `step`, or some have
   // become surplus.
@@ -62,7 +65,7 @@ class Namespaces {
   };
 
   Entry& FindOrAdd(std::string_view key, uint64_t mark);
-  bool Counts(const ReplicaSet& replica_set) const;
+  bool Counts(const ReplicaSet& replica_set, Charge charge) const;
   void AddCountedBytes(uint64_t mark, uint64_t change, bool urgent);
 
   const size_t page_size_;

@@ -57,6 +57,7 @@ Replica::Ptr Replica::From(const Holding& holding) {
   record->replica_set = holding.replica_set;
   record->set_origin(holding.origin);
   record->last_used = holding.last_used;
+  record->charge = holding.charge;
   return record;
 }
 
@@ -69,7 +70,8 @@ Holding Replica::ToHolding() const {
           .replica_set = replica_set,
           .size = size,
           .origin = origin(),
-          .last_used = last_used};
+          .last_used = last_used,
+          .charge = charge};
 }
 
 void Replica::NoteReads(uint32_t count, Time now) {

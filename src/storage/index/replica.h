@@ -24,6 +24,13 @@ enum class Stage : uint8_t {
   kPublished,
 };
 
+// How a replica in memory stands to its namespace's quota. Kept memory has these numbers.
+enum class Charge : uint8_t {
+  kFull,
+  kCopy,    // It counts, but may have replaced one on a disk, which did not. So nothing is evicted for it.
+  kWaived,  // Such a copy that did not fit within the quota. It does not count.
+};
+
 // A copy of a record, which may be kept after the lock on the index has been released.
 struct Holding {
   std::string key;
@@ -35,6 +42,7 @@ struct Holding {
   uint64_t size = 0;
   Origin origin = {};       // The same as the replica set.
   Time last_used = kNever;  // If published.
+  Charge charge = Charge::kFull;
 };
 
 // How an object has lately been read, here or at any other copy.
@@ -122,6 +130,7 @@ class Replica {
   bool offered : 1 = false;  // For Spares too.
   bool leaving : 1 = false;
   bool outgoing : 1 = false;  // For the DiskTier.
+  Charge charge : 2 = Charge::kFull;
 
  private:
   bool may_shed_ : 1 = false;

@@ -1,6 +1,7 @@
 """Nodes with --disk keep what their memory evicts. A bad disk costs only hits."""
 
 import contextlib
+import json
 import os
 import random
 import re
@@ -138,6 +139,24 @@ def hits(pool: rangewell.Pool, objects: dict[str, bytes]) -> set[str]:
 def await_hits(pool: rangewell.Pool, objects: dict[str, bytes], at_least: float) -> None:
     """What the pool had forgotten is a miss until the node has listed it."""
     eventually(lambda: len(hits(pool, objects)) >= at_least)
+
+
+def test_the_replica_log_takes_back_an_eviction_that_a_disk_made_good(
+    start_pool: Callable[..., LocalPool], disks: Path
+) -> None:
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        fill(cluster, pool, 80)
+        cluster.terminate("node:0")
+        argv = cluster.processes["node:0"]["argv"]
+        argv[argv.index("--memory") + 1] = "16MiB"
+        argv += ["--replica-log", str(disks / "log")]
+        cluster.restart("node:0")
+        cluster.await_page("node:0", "/readyz")
+        lines = [json.loads(line) for line in (disks / "log").read_text().splitlines()]
+        last = {line["key"].removeprefix("default/"): line["event"] for line in lines}
+        held = eventually(lambda: [set(pool.keys())], despite=TRANSIENT)[0]
+    assert {event for key, event in last.items() if key in held} == {"recovered"}
 
 
 def test_a_restart_keeps_memory_and_disks(start_pool, disks):

@@ -63,6 +63,60 @@ class AtItsQuota : public Story {
   Program *first = nullptr, *second = nullptr;  // The holders of the oldest object.
 };
 
+// Most of the namespace is on drives, where it does not count.
+class QuotaWithDisks : public Story {
+ protected:
+  static constexpr uint64_t kMemory = 4 << 20;
+
+  void Begin(PoolShape shape) {
+    Story::Begin(shape);
+    sim->on_replica = [this, check = sim->on_replica](Program& node, const node::ReplicaEvent& event) {
+      evictions += event.kind == node::ReplicaEvent::kEvicted ? 1 : 0;
+      check(node, event);
+    };
+  }
+
+  void Fill(int objects) {
+    for (Program& node : sim->nodes()) {
+      for (Medium& medium : node.media) medium.one_write_fails_in = 0;
+    }
+    for (int i = 0; i < objects; ++i, sim->RunFor(100ms)) EXPECT_CODE(Put(std::to_string(i)), kOk);
+    sim->RunFor(3s);
+  }
+
+  void LowerQuota(uint64_t bytes) {
+    ASSERT_TRUE(SetQuota(*sim, 0, bytes).ok());
+    sim->RunFor(3s);
+    EXPECT_LE(BytesCounted(), bytes);
+    evictions = 0;
+  }
+
+  uint64_t BytesCounted() {
+    uint64_t bytes = 0;
+    for (const Program& node : sim->nodes()) {
+      if (!node.running()) continue;
+      for (const NamespaceStatus& status : node.node->store().ListNamespaces()) bytes += status.memory_bytes;
+    }
+    return bytes;
+  }
+
+  void RestartWithMemory(Program& node) {
+    sim->StopToRestart(node);
+    sim->RunFor(2s);
+    sim->Resume(node);
+    sim->RunFor(5s);
+  }
+
+  void ExpectNoMoreEvictions(uint64_t quota) {
+    sim->RunFor(5s);
+    EXPECT_EQ(evictions, 0U);
+    EXPECT_LE(BytesCounted(), quota);
+  }
+
+  uint64_t evictions = 0;  // Since the quota was last lowered.
+};
+
+INSTANTIATE_TEST_SUITE_P(, QuotaWithDisks, testing::Range(1, 9), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(, AtItsQuota, testing::Range(1, 9), testing::PrintToStringParamName());
 
 }  // namespace
@@ -205,6 +259,35 @@ TEST_P(AtItsQuota, NorDoesAMemberThatReportsLaterThanItsSuccessor) {
   ExpectNothingEvicted();
 }
 
+// Only its owner is slow to reach the first member that is replaced, so that one goes on counting.
+TEST_P(AtItsQuota, NorDoesASecondChangeOfHoldersWhileTheFirstIsOnItsWay) {
+  PauseFor(*first, 16s);
+  sim->RunFor(5s);
+  Program& owner = Meta(/*enforcer=*/false);
+  Slow(owner.id(), second->id(), 1500ms);
+  sim->network().firewalled = {second->address};
+  // The other member is told at once, and then loses its replica.
+  std::map<Version, ReplicaSet> sets;
+  for (int step = 0; step < 1000; ++step, sim->RunFor(20ms)) {
+    for (Program& node : sim->nodes()) {
+      if (&node == first || &node == second) continue;
+      for (const node::Holding& holding : node.node->store().List()) {
+        const Version& version = holding.version;
+        if (holding.stage != node::Stage::kPublished || !first->Holds(version) || !second->Holds(version))
+          continue;
+        ReplicaSet& known = sets.try_emplace(version, holding.replica_set).first->second;
+        if (known.empty() || known == holding.replica_set) continue;
+        known.clear();
+        sim->on_damage(node, version);
+        node.node->store().ReportDamage(version);
+      }
+    }
+  }
+  sim->network().firewalled = {};
+  Heal();
+  ExpectNothingEvicted();
+}
+
 TEST_P(AtItsQuota, NorDoesAPutThatIsReportedBeforeTheRemoveThatMadeRoom) {
   Slow(first->id(), Meta(/*enforcer=*/true).id(), GetParam() % 2 == 0 ? 50ms : 700ms);
   for (int i = kObjects - 1; i > 0; --i) {
@@ -238,6 +321,95 @@ TEST_P(AtItsQuota, SurplusCopiesGoWithTheirObjects) {
   Fill("new");
   EXPECT_EQ(BytesHeld(*sim), kQuota);
   for (int i = 0; i < kObjects; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
+}
+
+// On odd seeds the new node has no drive, so what does not fit within the quota stays in its memory.
+TEST_P(QuotaWithDisks, ADrainEvictsNothingAndNorDoesARestartAfterIt) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Fill(50);
+  LowerQuota(kMemory);
+  Program& added = sim->AddNode();
+  const bool has_drive = GetParam() % 2 == 0;
+  sim->Kill(added);
+  added.refitted = true;
+  added.media.assign(has_drive ? 1 : 0, {});
+  for (Medium& medium : added.media) medium.one_write_fails_in = 0;
+  sim->Start(added);
+  sim->AwaitServing();
+  bool drained = false;
+  sim->Drain(1, sim->nodes()[0], 30s, [&](const Status& status) { drained = status.ok(); });
+  Until([&] { return drained; });
+  ExpectNoMoreEvictions(kMemory);
+  EXPECT_EQ(added.node->stats().replicas, 50U);
+  EXPECT_EQ(added.node->stats().used < kMemory + kSize, has_drive);
+  RestartWithMemory(added);
+  ExpectNoMoreEvictions(kMemory);
+}
+
+TEST_P(QuotaWithDisks, NorDoRepairs) {
+  Begin({.nodes = 3, .shedding = false, .node_memory = kMemory, .drives = 1});
+  Fill(60);
+  LowerQuota(kMemory);
+  sim->Kill(sim->nodes()[0]);
+  sim->RunFor(20s);
+  EXPECT_GT(Total(&meta::Stats::repairs), 10U);
+  ExpectNoMoreEvictions(kMemory);
+}
+
+TEST_P(QuotaWithDisks, NorDoReadsThatBringObjectsBackToMemory) {
+  Begin({.nodes = 2, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Fill(80);
+  LowerQuota(kMemory);
+  for (int i = 0; i < 4 * 20; ++i, sim->RunFor(50ms)) EXPECT_CODE(Read(std::to_string(i / 4)), kOk);
+  EXPECT_GT(sim->nodes()[0].node->stats().promotions + sim->nodes()[1].node->stats().promotions, 10U);
+  ExpectNoMoreEvictions(kMemory);
+}
+
+// No drive takes objects this small, so the eighth of memory that is outgoing is all that there is of them.
+TEST_P(QuotaWithDisks, WhatIsAboutToLeaveMemoryCountsAndGoesFirst) {
+  constexpr int kObjects = 800, kKept = 100;
+  constexpr uint64_t kSmall = 3000;
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory / 2, .drives = 1});
+  for (int i = 0; i < kObjects; ++i) sim->Await(sim->Put(0, std::to_string(i), kSmall));
+  LowerQuota(BytesCounted());
+  RestartWithMemory(sim->nodes()[0]);
+  ExpectNoMoreEvictions(kMemory);
+  LowerQuota(kKept * kSmall);
+  EXPECT_EQ(BytesHeld(*sim), kKept * kSmall);
+  EXPECT_EQ(Holders(std::to_string(kObjects - kKept)).size(), 1U);
+}
+
+// Each seed has other drives, fuller or emptier, and another quota.
+TEST_P(QuotaWithDisks, OnceThePutsHaveEndedNothingIsEvictedWhateverHappens) {
+  Begin({.nodes = 4, .shedding = GetParam() % 2 == 0, .node_memory = kMemory, .drives = 1});
+  Dice& dice = sim->dice();
+  Fill(static_cast<int>(dice.Between(60, 240)));
+  const uint64_t quota = dice.Between(kMemory, 5 * kMemory);
+  LowerQuota(quota);
+  for (int step = 0; step < 8; ++step, sim->RunFor(12s)) {
+    Program& node = sim->nodes()[dice.Below(4)];
+    switch (dice.Below(4)) {
+      case 0:
+        sim->Drain(1, node, 10s, [](const Status&) {});
+        sim->RunFor(11s);
+        sim->CancelDrains();
+        break;
+      case 1:  // It comes back with one more drive, which is empty.
+        sim->Kill(node);
+        sim->RunFor(dice.Between(0s, 15s));
+        node.refitted = true;
+        node.media.emplace_back();
+        sim->Start(node);
+        break;
+      case 2:
+        RestartWithMemory(node);
+        break;
+      default:
+        for (uint64_t first = dice.Below(40), i = 0; i < 80; ++i, sim->RunFor(50ms))
+          Read(std::to_string(first + i / 4));
+    }
+  }
+  ExpectNoMoreEvictions(quota);
 }
 
 }  // namespace rangewell::sim

@@ -88,6 +88,34 @@ TEST_P(Story, ADrainShedsNoSpareOfANodeThatHasJustLostPower) {
   EXPECT_EQ(KeysHeld(*sim), survivors);
 }
 
+// It still has its leases and answers other nodes, but will stop serving in 9 s.
+TEST_P(Story, ADrainShedsNoSpareOfANodeThatNoMetaServerHasHeardForASecond) {
+  Begin({.node_memory = kSmallNode});
+  Fill(*sim, 5 * kPerNode / 2);
+  const auto others = [&](Program* node) { return node != &sim->nodes()[0]; };
+  const std::set<std::string> survivors = KeysHeld(*sim, others);
+  CutFromMetas(sim->nodes()[0]);
+  sim->RunFor(1s);
+  sim->Drain(1, sim->nodes()[1], 10s, [](const Status&) {});
+  sim->RunFor(12s);
+  EXPECT_TRUE(std::ranges::includes(KeysHeld(*sim, others), survivors));
+}
+
+// Reads and restarts both leave nothing that has been saved ahead.
+TEST_P(Story, ADrainUsesTheFreeRoomOfDrivesThatNoPutHasUsedLately) {
+  Begin({.nodes = 3, .shedding = false, .node_memory = kSmallNode, .drives = 1});
+  for (int i = 0; i < 2 * kPerNode; ++i, sim->RunFor(100ms)) Put(std::to_string(i));
+  const std::set<std::string> before = KeysHeld(*sim);
+  if (GetParam() % 2 == 0) {
+    for (const std::string& key : before) Read(key);
+  } else {
+    for (Program& node : sim->nodes()) sim->StopToRestart(node), sim->RunFor(2s), sim->Resume(node);
+  }
+  sim->RunFor(12s);
+  EXPECT_TRUE(Drain(*sim, sim->nodes()[0]).ok());
+  EXPECT_EQ(KeysHeld(*sim), before);
+}
+
 TEST_P(Story, ADrainWithNoRoomSaysSoAndLosesNothing) {
   Begin({.shedding = GetParam() % 2 == 0, .node_memory = kSmallNode});
   Fill(*sim, 6 * kPerNode);

@@ -1,0 +1,35 @@
+# Quotas and disks
+
+## The problem
+
+A quota counts memory. Drains, repairs and reads all [bring objects from disks into memory](bugs/copies-counted-against-a-quota.md), and the quota then evicted as if they had been put.
+After a crash nobody knows which tier the lost replica was in.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Verdict |
+| --- | --- |
+| Copies and promotions never count | A tenant could fill the pool's memory by reading its disks |
+| A copy goes to the tier of its source | The lost replica's tier may differ, and the target may have no drive. It also needs a second way to write a drive |
+| A copy waits for room in the quota | Only one meta server knows that room. A namespace at its quota could never be drained or repaired |
+| A quota saves its victims | A flood would overwrite other tenants' objects, which a quota is meant to prevent |
+| **They count, and yield first** | Below |
+
+## Yielding
+
+A replica in memory yields if a drive has it too, or if it is a copy in a pool with disks. The first kind leaves memory. The second is *waived*: it ceases to count, and is saved to free room and then leaves memory.
+So what counts and cannot yield grows only by puts, and only they, or a lower quota, cost an object.
+
+That must hold across nodes. A report says whether the node's next victim yields, and such a node is trimmed before any other.
+The order then says to lose nothing, since the excess may be another node's copies. Kept memory records which replicas are copies or waived, or a restart would count them again.
+
+The three new fields of the protocol, and the one of kept memory, are safe when absent. Under an older meta server a node still yields first, but another node may evict meanwhile.
+
+## The price
+
+- A namespace at its quota gets little from promotions: what is promoted is the first to leave.
+- A waived copy that no drive has room for stays in memory, so the namespace holds more than its quota. It goes like a surplus copy: when the node needs room, or when puts exceed the quota and it is the oldest.
+  One put can then evict many. Passing them over would need a second order in the eviction policy.
+- About 60 bytes of heap for each replica that can yield.

@@ -1,0 +1,177 @@
+// What a copy, a promotion or a relay may cost a Store: never another object.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "node/store_disk.h"
+#include "storage/fake_drive.h"
+
+namespace rangewell::node {
+namespace {
+
+class RoomTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kSize = 100'000;
+
+  void Start(uint64_t memory, const std::vector<uint64_t>& drive_sizes) {
+    store_.emplace(std::move(*Arena::Reserve(memory)), Store::Hooks{.on_loss = [] {},
+                                                                    .on_wanted = [](const Version&) {},
+                                                                    .on_preempted = [this] { read_.reset(); },
+                                                                    .now = [this] { return now_; }});
+    for (const uint64_t size : drive_sizes) drives_.push_back(std::make_shared<storage::FakeDrive>(size));
+    if (!drives_.empty()) store_->AddDrives({{drives_.begin(), drives_.end()}, 1e9}, /*log_id=*/1);
+  }
+
+  static std::string KeyFor(uint64_t number) { return fmt::format("space/{}", number); }
+  static Version VersionFor(uint64_t number) { return NewVersion(KeyFor(number), {0, Scramble(number)}); }
+
+  void RunDrives() {
+    while (std::ranges::any_of(drives_, [](const auto& drive) { return !drive->pending.empty(); })) {
+      for (const auto& drive : drives_) drive->Run();
+    }
+  }
+
+  void Write(Arrival::Cause cause) {
+    const uint64_t number = written_++;
+    const Version version = VersionFor(number);
+    const Pin object = store_->Begin(KeyFor(number), version, size_, cause);
+    Store::Awaited awaited{.may_await_keepers = cause == Arrival::kPut};
+    RW_CHECK(object && (store_->Grow(version, *object, size_, cause, &awaited) ||
+                        (awaited.keepers && store_->Grow(version, *object, size_, cause))));
+    object->ForEachBuffer(0, size_, [](Buffer room) { std::ranges::fill(room, std::byte{1}); });
+    std::vector<uint32_t> checksums(object->parts().count());
+    for (size_t part = 0; part < checksums.size(); ++part) checksums[part] = object->Mark(part);
+    const Manifest::Ptr manifest = Manifest::Make(size_, checksums, attributes_);
+    RW_CHECK(store_->Seal(version, *object, manifest) &&
+             store_->Publish(KeyFor(number), version, manifest->Digest(), {}));
+  }
+
+  void Put(int count) {
+    for (; count > 0; --count, RunDrives()) Write(Arrival::kPut);
+  }
+
+  // As a Repairer makes them, until there is no room. Gives how many it made.
+  int Copy() {
+    for (int made = 0;; ++made, RunDrives()) {
+      for (int waits = 0; waits < 10 && store_->OfferForRepair(VersionFor(written_), size_); ++waits)
+        RunDrives();
+      if (store_->room().free < size_ || evictions() > 0) return made;
+      Write(Arrival::kRepair);
+    }
+  }
+
+  void Read(uint64_t number, int times) {
+    for (; times > 0; --times, RunDrives()) store_->Open(VersionFor(number), Store::kRead);
+  }
+
+  bool WillKeep(uint64_t number) {
+    const Holding holding = store_->Find(VersionFor(number)).value_or(Holding());
+    return store_->WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)});
+  }
+
+  uint64_t evictions() const { return store_->stats().evictions; }
+
+  Time now_;
+  uint64_t size_ = kSize;
+  std::string attributes_;
+  uint64_t written_ = 0;
+  std::vector<std::shared_ptr<storage::FakeDrive>> drives_;
+  std::optional<Store> store_;
+  std::shared_ptr<Relay> read_;  // As a reader holds it, until it is cut off.
+};
+
+TEST_F(RoomTest, CopiesFillDrivesOfAnySizesAndOverwriteNothing) {
+  Start(4 * kMiB, {16 * kMiB, 16 * kMiB, 96 * kMiB});
+  Put(100);
+  Copy();
+  EXPECT_GT(store_->stats().disk_bytes, 105 * kMiB);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, NorDoPutsWhileADriveHasRoom) {
+  Start(4 * kMiB, {16 * kMiB, 16 * kMiB, 96 * kMiB});
+  Put(1100);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, NorDoCopiesThatTakeThreeBlocksForJustOverOne) {
+  size_ = 4097;
+  Start(16 * kMiB, {16 * kMiB});
+  EXPECT_GT(Copy(), 4000);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, CopiesStopWhenTheAllowanceForTheDrivesRecordsIsFull) {
+  size_ = 256 * kKiB;
+  attributes_.resize(31 * kKiB);
+  Start(4 * kMiB, {384 * kMiB});
+  Put(50);
+  EXPECT_NEAR(Copy(), 975, 25);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
+  Start(16 * kMiB, {64 * kMiB});
+  Put(200);
+  while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
+  for (int i = 0; i < 4; ++i) Write(Arrival::kPut);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, ObjectsThatFillTheAllowanceBeforeThePagesAreSavedToo) {
+  size_ = 256 * kKiB;
+  attributes_.resize(31 * kKiB);
+  Start(512 * kMiB, {96 * kMiB});
+  while (store_->stats().demotions < 20 && evictions() == 0) Put(1);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
+  Start(4 * kMiB, {16 * kMiB});
+  Put(300);
+  const uint64_t before = evictions();
+  for (uint64_t number = 200; number < 250; ++number, now_ += 10s) Read(number, 3);
+  EXPECT_EQ(store_->stats().promotions, 50U);
+  EXPECT_EQ(evictions(), before);
+}
+
+TEST_F(RoomTest, AKeeperDoesNotVouchForADriveThatHasFailedAWrite) {
+  Start(4 * kMiB, {64 * kMiB});
+  Put(60);
+  EXPECT_TRUE(WillKeep(5));
+  drives_[0]->write_error = EIO;
+  Put(1);
+  EXPECT_FALSE(WillKeep(5));
+  EXPECT_TRUE(WillKeep(50));  // It is in memory.
+}
+
+TEST_F(RoomTest, NorForOneThatHasFailedARead) {
+  Start(4 * kMiB, {64 * kMiB});
+  Put(60);
+  drives_[0]->read_error = EIO;
+  Read(4, 3);
+  EXPECT_FALSE(WillKeep(5));
+}
+
+TEST_F(RoomTest, NorForAMinuteAfterItHasGivenWrongBytes) {
+  Start(4 * kMiB, {64 * kMiB});
+  Put(60);
+  std::ranges::fill(drives_[0]->bytes, std::byte{});
+  Read(4, 3);
+  EXPECT_FALSE(WillKeep(5));
+  now_ += 2min;
+  EXPECT_TRUE(WillKeep(5));
+}
+
+TEST_F(RoomTest, ARelayThatIsBeingReadGoesBeforeAnyReplica) {
+  Start(16 * kMiB, {});
+  const Extent whole{0, 3 * kMiB};
+  const auto manifest = Manifest::Make(whole.length, std::vector<uint32_t>(Parts(whole.length).count()), "");
+  read_ = store_->relays().Open({.key = "space/hot", .manifest = manifest}, now_, kNever);
+  ASSERT_TRUE(read_->Want({&whole, 1}, kNever));
+  Put(155);
+  EXPECT_EQ(evictions(), 0U);
+  EXPECT_EQ(store_->stats().relay_bytes, 0U);
+}
+
+}  // namespace
+}  // namespace rangewell::node
