@@ -415,6 +415,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [moved-before-a-label.md](bugs/moved-before-a-label.md): A crash lost labelled objects that had just been carried on
 - [failed-read-taken-for-damage.md](bugs/failed-read-taken-for-damage.md): A read that failed or stalled was taken for damage, or for a blank drive
 - [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart
+- [read-objects-overwritten.md](bugs/read-objects-overwritten.md): Objects that had been read were overwritten on an idle drive, or after a restart
+- [small-drive-rewrote-itself.md](bugs/small-drive-rewrote-itself.md): A small drive rewrote itself until its budget was spent, and each start renewed that
+- [less-memory-dropped-the-newest.md](bugs/less-memory-dropped-the-newest.md): A restart with less memory dropped the newest objects
+- [bad-drive-kept-its-node-down.md](bugs/bad-drive-kept-its-node-down.md): One stalled or rotten drive kept its node from starting
+- [stop-needed-memory-twice.md](bugs/stop-needed-memory-twice.md): SIGTERM took more memory than a node's limit
 - [stop-ran-out-of-descriptors.md](bugs/stop-ran-out-of-descriptors.md): SIGTERM ran out of descriptors, and kept nothing
 - [old-copy-beside-its-disk.md](bugs/old-copy-beside-its-disk.md): An old copy of a disk cost its original's objects
 - [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail

@@ -44,8 +44,11 @@ bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier:
 storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(size_t page_count, DiskTier::Saving saving) {
   const DiskTier::Amount coming =
       tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() : tier_.declined());
-  const bool lacks_pages = store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages <
-                           2 * page_count + store_.arena_->page_count() / kOutgoingOneIn;
+  // On small drives, more would be overwritten before it had left memory.
+  const size_t ahead = std::min<uint64_t>(store_.arena_->page_count() / kOutgoingOneIn,
+                                          tier_.capacity() / 2 / store_.arena_->page_size());
+  const bool lacks_pages =
+      store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < 2 * page_count + ahead;
   const storage::Allowance& allowance = store_.allowance_;
   const size_t needed = allowance.used() + allowance.limit() / kOutgoingOneIn;
   const size_t there = allowance.limit() + store_.spares_.leaving_overhead() + coming.overhead;
@@ -160,7 +163,7 @@ void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {
 }
 
 void Store::Disk::LoseCopy(Replica& replica, const Arrival& room_for) {
-  tier_.EraseCopy(replica);
+  tier_.DisplaceCopy(replica);
   if (replica.memory != nullptr) return;
   ++store_.stats_.disk_evictions;
   store_.Evict(replica, room_for);

@@ -910,6 +910,24 @@ BUGS = [
         "drive.held",
     ),
     Bug(
+        "disks: moves that have paused do not go on",
+        "src/storage/disk/disk_tier.cc",
+        "if (drive.used.empty() || drive.moving)",
+        "if (std::exchange(drive.moving, false) || drive.used.empty())",
+    ),
+    Bug(
+        "disks: a restart forgets what was read",
+        "src/node/restart/store_drives.cc",
+        "if (used) tier_.NoteUse(*replica);",
+        "",
+    ),
+    Bug(
+        "restarts: a slab with private memory is not kept",
+        "src/storage/memory/arena_restarts.cc",
+        "if (slab.used == 0) continue;",
+        "if (slab.used == 0 || !slab.descriptor) continue;",
+    ),
+    Bug(
         "disks: one vouches for the memory that is kept beside it",
         "src/meta/ownership/tenure.cc",
         "&& !report.has_memory_synced()",

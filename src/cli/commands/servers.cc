@@ -37,6 +37,16 @@ constexpr Duration kHandoverLimit = 4500ms;
 constexpr Duration kExitLimit = kHandoverLimit + 100ms;
 // The same for a node whose successor is waiting for its port.
 constexpr Duration kTidyingLimit = 50ms;
+constexpr Duration kOpeningLimit = 30s;  // Of its drives.
+
+// A thread that waits for a stalled drive keeps its process from ending, and so would keep its port and
+// locks.
+[[noreturn]] void ExitBesideStalledDrive(const Status& status) {
+  if (!status.ok()) spdlog::error("{}", status.message());
+  closefrom(STDERR_FILENO + 1);
+  syscall(SYS_exit_group, status.ok() ? 0 : 3);
+  std::abort();
+}
 
 void ExitAfter(Duration limit) {
   // Not by _exit, at which TSan takes a thread that was about to be joined for a leak.
@@ -154,14 +164,13 @@ Status RunNode(const NodeOptions& options) {
     config.observer = std::move(*log);
   }
 
-  for (const std::string& folder : options.disks) {
-    auto file = storage::OpenDriveFile(folder, options.disk_size);
-    if (file.status().code() == Code::kUnavailable) {
-      spdlog::error("{}. This node goes on without it", file.status().message());
+  for (auto& drive : storage::OpenDrives(options.disks, options.disk_size, kOpeningLimit)) {
+    if (drive.status().code() == Code::kUnavailable) {
+      spdlog::error("{}. This node goes on without it", drive.status().message());
       continue;
     }
-    if (!file.ok()) return file.status();
-    config.disks.drives.push_back(storage::DriveOn(std::move(*file)));
+    if (!drive.ok()) return drive.status();
+    config.disks.drives.push_back(std::move(*drive));
   }
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
@@ -184,15 +193,14 @@ Status RunNode(const NodeOptions& options) {
     (*node)->CloseDisks([&](bool answered) { closed.set_value(answered); });
   });
   const bool restarting = said.get_future().get();
-  // A drive that has stalled would keep the process for ever.
-  if (!closed.get_future().get() && !restarting) ExitAfter(kTidyingLimit);
+  const bool drives_answered = closed.get_future().get();
   (*http).reset();
   threads.Stop();
-  if (!restarting) return {};
-  const Status status = DepositMemory(**node, options.custodian, std::move(reserved));
-  if (!status.ok()) return {status.code(), "its objects are not kept: " + status.message()};
-  ExitAfter(kTidyingLimit);
-  return {};
+  Status status = restarting ? DepositMemory(**node, options.custodian, std::move(reserved)) : Status();
+  if (!status.ok()) status = {status.code(), "its objects are not kept: " + status.message()};
+  if (!drives_answered) ExitBesideStalledDrive(status);
+  if (restarting && status.ok()) ExitAfter(kTidyingLimit);
+  return status;
 }
 
 Status RunCustodian(const launch::CustodianOptions& options) {

@@ -83,6 +83,11 @@ void DiskLabels::WhenRecovered(io::Callback done) {
 }
 
 void DiskLabels::EndRecovery() {
+  for (const storage::DiskLog* log : logs_) {
+    if (scanned_ < logs_.size() && log->recovering())
+      spdlog::error("{} does not answer, so this node starts without it. What it has is held until it does",
+                    log->name());
+  }
   for (const auto& [log, number, control, replicas, stamps, kept] : disk_.EndRecovery()) {
     Found& found = found_.emplace_back(Found{.log = log, .replicas = replicas, .kept = kept});
     if (!found.control.ParseFromString(control)) found.control.Clear();
@@ -164,10 +169,7 @@ void DiskLabels::Tick() {
   for (Drive& drive : drives_) {
     const Duration still = kTick * drive.log->CountStill();
     if (still >= kStalledAfter) drive.log->GiveUpReads();
-    scanning |= drive.log->recovering() && still < kScanStalledAfter;
-    if (on_recovered_ && drive.log->recovering() && still == kScanStalledAfter)
-      spdlog::error("{} does not answer, so this node starts without it. What it has is held until it does",
-                    drive.log->name());
+    scanning |= drive.log->recovering() && drive.log->opened() && still < kScanStalledAfter;
     if (next_label_ != kNever && !drive.log->recovering()) Watch(drive, still);
   }
   if (on_recovered_ && !scanning) EndRecovery();

@@ -81,11 +81,13 @@ void GiveUpWhatCannotFit(Objects objects, const Arena& arena) {
 
 // In the order of the old memory. Otherwise copying the first old slab could touch every new huge page, and
 // the node would need its memory twice.
-void Allocate(std::vector<Piece>& pieces, Arena& arena) {
+// If they do not all fit, it allocates nothing, and says how many pages were lacking.
+size_t Allocate(std::vector<Piece>& pieces, Arena& arena) {
   std::vector<Piece*> by_offset;
   storage::PageRuns runs;
+  size_t lacking = 0;
   for (Piece& piece : pieces) {
-    storage::Pin& object = piece.kept->object;
+    const storage::Pin& object = piece.kept->object;
     if (!object) continue;
     const auto pages_before = [&](uint64_t offset) {
       return offset < object->size() ? (offset + arena.page_size() - 1) >> arena.page_shift()
@@ -93,14 +95,24 @@ void Allocate(std::vector<Piece>& pieces, Arena& arena) {
     };
     const size_t count = pages_before(piece.offset + piece.source.length) - pages_before(piece.offset);
     piece.first_run = runs.size();
-    if (!arena.Allocate(object->name_space(), count, runs)) object.reset();
+    if (!arena.Allocate(object->name_space(), count, runs)) lacking += count;
     piece.end_run = runs.size();
     by_offset.push_back(&piece);
   }
+  if (lacking > 0) {
+    arena.Free(runs);
+    return lacking;
+  }
   std::ranges::sort(by_offset, {}, &Piece::offset);
-  for (const Piece* piece : by_offset) {
-    const std::span pages(runs.begin() + piece->first_run, runs.begin() + piece->end_run);
-    piece->kept->object ? piece->kept->object->AddPages(pages) : arena.Free(pages);
+  for (const Piece* piece : by_offset)
+    piece->kept->object->AddPages(std::span(runs.begin() + piece->first_run, runs.begin() + piece->end_run));
+  return 0;
+}
+
+void GiveUpOldest(Objects objects, size_t pages, const Arena& arena) {
+  for (auto kept = objects.begin(); kept != objects.end() && pages > 0; ++kept) {
+    if (const storage::Pin object = std::exchange((*kept)->object, nullptr))
+      pages -= std::min(pages, arena.PagesFor(object->size()));
   }
 }
 
@@ -139,7 +151,8 @@ void PlaceObjects(Objects objects, KeptSlabs slabs, Arena& arena) {
   spdlog::info(
       "this node's settings lay its memory out differently, so it copies what it kept before it serves");
   GiveUpWhatCannotFit(objects, arena);
-  Allocate(pieces, arena);
+  // Each namespace that has slabs of its own leaves a part of one unused.
+  while (const size_t lacking = Allocate(pieces, arena)) GiveUpOldest(objects, lacking, arena);
   Copy(pieces, slabs, arena);
 }
 

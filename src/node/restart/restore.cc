@@ -62,6 +62,15 @@ std::optional<KeptReplica> Parse(kept::Replica& record, const KeptSlabs& slabs,
   return replica;
 }
 
+void TellOfDrives(const kept::Header& header, Store::Disk& disk) {
+  std::vector<storage::KeptLabel> labels;
+  for (const kept::Header::Label& label : header.labels())
+    labels.push_back({label.drive(), label.durable_run(), label.durable_number(), label.frame()});
+  disk.ExpectLabels(std::move(labels));
+  for (int i = 0; i < std::min(header.disk_versions_size(), header.disk_last_used_ns_size()); ++i)
+    disk.ExpectAge(header.disk_versions(i), Time(Duration(header.disk_last_used_ns(i))));
+}
+
 void Report(const ReplicaObserver& observer, ReplicaEvent::Kind kind, const Holding& holding) {
   if (observer) observer({kind, holding.key, holding.version, {}});
 }
@@ -82,10 +91,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   }
   store.SetShardCount(header.control().shards_size());
   store.SetIncarnation(header.control().incarnation());
-  std::vector<storage::KeptLabel> labels;
-  for (const kept::Header::Label& label : header.labels())
-    labels.push_back({label.drive(), label.durable_run(), label.durable_number(), label.frame()});
-  if (store.disk() != nullptr) store.disk()->ExpectLabels(std::move(labels));
+  if (store.disk() != nullptr) TellOfDrives(header, *store.disk());
   KeptSlabs slabs = SlabsOf(header, std::span(memory).subspan(1));
 
   std::deque<KeptReplica> replicas;

@@ -87,11 +87,14 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
     failure.set_digest(holding.digest);
   }
   header.set_advertise(advertise);
-  uint64_t only_on_disk = 0;
-  if (store.disk() != nullptr)
-    ForEachHolding(store,
-                   [&](const Holding& holding) { only_on_disk += store.Peek(holding.version) ? 0 : 1; });
-  header.set_replicas(store.stats().replicas - only_on_disk);
+  if (store.disk() != nullptr) {
+    ForEachHolding(store, [&](const Holding& holding) {
+      if (store.Peek(holding.version)) return;
+      header.add_disk_versions(holding.version.low);
+      header.add_disk_last_used_ns(holding.last_used.time_since_epoch().count());
+    });
+  }
+  header.set_replicas(store.stats().replicas - header.disk_versions_size());
   header.set_slab_bytes(arena.slab_bytes());
   *header.mutable_control() = std::move(control);
 

@@ -57,7 +57,9 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
 }
 
 void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
-  auto& [holding, manifest, fragments, id, moved_from] = listing;
+  auto& [holding, manifest, fragments, id, moved_from, used] = listing;
+  if (const auto age = kept_ages_.find(holding.version.low); age != kept_ages_.end())
+    holding.last_used = age->second;
   holding.last_used = std::min(holding.last_used, Now());
   auto copy = std::make_shared<DiskCopy>(DiskCopy{log, holding.version, std::string(NamespaceOf(holding.key)),
                                                   manifest, storage::ChecksumOf(*manifest),
@@ -76,12 +78,14 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   tier_.Adopt(*replica, std::move(copy));
   if (replica->memory != nullptr) store_.yielding_.Add(*replica);
   if (evicted_at_start_.erase(holding.version) > 0) store_.Observe(ReplicaEvent::kRecovered, *replica, {});
+  if (used) tier_.NoteUse(*replica);
   KeepToAllowance({holding.version});
 }
 
 std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
   std::lock_guard lock(store_.mutex_);
   evicted_at_start_.clear();
+  kept_ages_ = {};
   return *std::exchange(recovered_, std::nullopt);
 }
 
@@ -119,7 +123,8 @@ const DiskLog* Store::Disk::LogOf(const Version& version) const {
 void Store::Disk::WriteLabel(DiskLog& log, uint64_t number, const std::string& control) {
   log.WriteLabel([&] {
     std::lock_guard lock(store_.mutex_);
-    return storage::Label{number, control, tier_.LiveOn(log)};
+    return storage::Label{
+        .number = number, .control = control, .live = tier_.LiveOn(log), .used = tier_.UsedOn(log)};
   });
 }
 
@@ -130,12 +135,17 @@ std::optional<storage::Scanned> Store::Disk::TakeLateScan(const DiskLog& log) {
 }
 
 void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& held) {
+  const storage::LiveSet used = [&] {
+    std::lock_guard lock(store_.mutex_);
+    return tier_.UsedOn(log);
+  }();
   while (true) {
     std::lock_guard lock(store_.mutex_);
     Replica* replica = tier_.OldestOn(&log);
     if (replica == nullptr) return;
     const DiskPin copy = tier_.Open(*replica);
-    held.push_back({replica->ToHolding(), copy->manifest, copy->fragments, copy->id, copy->moved_from});
+    held.push_back({replica->ToHolding(), copy->manifest, copy->fragments, copy->id, copy->moved_from,
+                    used.Contains(copy->id)});
     if (!copy->ManifestIntact()) held.pop_back();
     tier_.EraseCopy(*replica);
     if (replica->memory == nullptr) store_.Lose(*replica, ReplicaEvent::kHeld);
@@ -162,7 +172,8 @@ std::vector<storage::KeptLabel> Store::Disk::LabelsToKeep() {
   std::lock_guard lock(store_.mutex_);
   std::vector<storage::KeptLabel> labels;
   for (const DiskLog* log : tier_.logs()) {
-    if (auto label = log->LabelToKeep(tier_.LiveOn(*log))) labels.push_back(std::move(*label));
+    if (auto label = log->LabelToKeep(tier_.LiveOn(*log), tier_.UsedOn(*log)))
+      labels.push_back(std::move(*label));
   }
   return labels;
 }

@@ -65,6 +65,7 @@ void DiskLog::Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> 
           label_slot_ = 1 - found.label_slot;
           segments_begun_ = found.segments_begun;
           last_stored_ = found.label->number;
+          wear_.Resume(found.label->spent);
           durable_ = {id(), found.label->run, last_stored_};
         }
         done(std::move(found));
@@ -219,10 +220,10 @@ void DiskLog::WriteLabel(const std::function<Label()>& make) {
   });
 }
 
-std::optional<KeptLabel> DiskLog::LabelToKeep(LiveSet live) const {
+std::optional<KeptLabel> DiskLog::LabelToKeep(LiveSet live, LiveSet used) const {
   if (away() || last_asked_ == 0 || durable_.durable_number == 0) return std::nullopt;
-  const std::optional<BlockBuffer> frame =
-      EncodeLabel(geometry_, {.control = last_control_, .live = std::move(live), .run = run_});
+  const std::optional<BlockBuffer> frame = EncodeLabel(
+      geometry_, {.control = last_control_, .live = std::move(live), .run = run_, .used = std::move(used)});
   if (!frame) return std::nullopt;
   KeptLabel kept = durable_;
   kept.frame.assign(reinterpret_cast<const char*>(frame->bytes().data()), frame->bytes().size());
@@ -235,6 +236,7 @@ void DiskLog::ContinueLabels() {
   const Drive::Done end = std::bind_front(&DiskLog::EndLabel, this, label->number, saves_in_next_label_);
   label->number = last_stored_ = std::max(label->number, last_stored_ + 1);
   label->run = run_;
+  label->spent = wear_.Spent(owner_.Now());
   const Drive::Done write = FlushAnd([this, label, end](int error) {
     if (error != 0) return end(error);
     std::optional<BlockBuffer> frame = EncodeLabel(geometry_, *label);

@@ -52,6 +52,7 @@ class DiskLog {
   // Before anything is saved. The log goes on from where the drive's last one ended, and not from its start.
   void Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> done);
   bool recovering() const { return recovering_; }
+  bool opened() const { return drive_->opened(); }
   void NoteProgress() { still_ = 0; }  // For `done`, if it takes long.
   // Random, and the same in every run, once the drive has been read. Copies of a drive share it.
   uint64_t id() const { return geometry_.log_id; }
@@ -65,7 +66,7 @@ class DiskLog {
   // skipped, as is one that a higher number has overtaken.
   void WriteLabel(const std::function<Label()>& make);
   // Once it has stopped. Its last label, with these objects, if it has been given one.
-  std::optional<KeptLabel> LabelToKeep(LiveSet live) const;
+  std::optional<KeptLabel> LabelToKeep(LiveSet live, LiveSet used) const;
   uint64_t labelled() const { return labelled_; }  // The number of the last that this run has made durable,
   uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
   bool has_unlabelled() const { return saves_labelled_ < saves_; }
@@ -157,6 +158,7 @@ class DiskLog {
   std::atomic<bool> recovering_ = false;
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> failing_ = false;  // There are objects to be read again.
+  std::atomic<bool> round_posted_ = false;
   std::atomic<bool> held_ = false;
   std::atomic<Time> returned_at_ = kLongAgo;
   std::atomic<bool> closed_ = false;

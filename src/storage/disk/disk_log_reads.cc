@@ -84,7 +84,12 @@ void DiskLog::NoteAnswer() {
 }
 
 int DiskLog::CountStill() {
-  if (failing_ || recovering_) Post([this] { rereads_.BeginRound(); });
+  if ((failing_ || recovering_) && !round_posted_.exchange(true)) {
+    Post([this] {
+      round_posted_ = false;
+      rereads_.BeginRound();
+    });
+  }
   std::lock_guard lock(reads_mutex_);
   return still_ = recovering_ || failing_ || stalled_ || !reads_.empty() ? still_ + 1 : 0;
 }

@@ -64,6 +64,12 @@ LiveSet DiskTier::LiveOn(const DiskLog& log) {
   return live;
 }
 
+const LiveSet& DiskTier::UsedOn(const DiskLog& log) {
+  LiveSet& used = DriveOf(log).used_ids;
+  used.Trim();
+  return used;
+}
+
 bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
   return copy.log.SegmentsLeftFor(copy) <= 1 + copy.log.geometry().segment_count / one_in;
 }
@@ -102,6 +108,7 @@ void DiskTier::Admit(Replica& replica, Saving saving) {
   entry.replica = &replica;
   if (!entry.copy || entry.saved()) entry.saving = saving;
   replica.outgoing = true;
+  entry.displaced = false;
   if (replica.charge != Charge::kWaived) outgoing_.Add(replica);
   // It has been used since it was saved, and deserves more time than that copy has left.
   if (entry.saved() && IsWithin(*entry.copy, replica.size)) DropCopy(entry);  // It is too late to move it.
@@ -147,6 +154,7 @@ void DiskTier::DropCopy(Entry& entry) {
     OnDrive& drive = DriveOf(entry.copy->log);
     --drive.count;
     drive.live.Remove(entry.copy->id);
+    drive.used_ids.Remove(entry.copy->id);
     drive.used.erase({entry.copy->fragments.front().sequence, entry.copy->version});
     --copies_;
     bytes_ -= entry.replica->size;
@@ -167,6 +175,11 @@ void DiskTier::EraseCopy(Replica& replica) {
   DropCopy(found->second);
   Await(found->second);
   EraseIfIdle(found->second);
+}
+
+void DiskTier::DisplaceCopy(Replica& replica) {
+  EraseCopy(replica);
+  if (replica.outgoing && std::exchange(entries_.at(replica.version).displaced, true)) Decline(replica);
 }
 
 // Free room is used before anything is overwritten, and drives should otherwise fill and wear evenly. So one
@@ -235,6 +248,7 @@ void DiskTier::NoteUse(const Replica& replica) {
   OnDrive& drive = DriveOf(copy->log);
   drive.largest_used = std::max(drive.used.empty() ? 0 : drive.largest_used, replica.size);
   drive.used.emplace(copy->fragments.front().sequence, replica.version);
+  drive.used_ids.Add(copy->id);
 }
 
 // A move overwrites other copies early, so only a save sets moves off. A drive that cannot keep up gives them
@@ -246,7 +260,8 @@ Replica* DiskTier::NextToMove(const DiskLog& log, const Replica* next_to_save) {
   // The largest must still have room for its own move after the save, and the moves of those before it.
   const uint64_t lead = 2 * drive.largest_used + (next_to_save != nullptr ? next_to_save->size : 0) +
                         log.geometry().segment_blocks * kBlockBytes;
-  if (drive.used.empty() || drive.moved_ahead > 2 * lead) return nullptr;
+  drive.moving = drive.moved_ahead > 2 * lead;  // They go on as soon as nothing waits to be saved.
+  if (drive.used.empty() || drive.moving) return nullptr;
   const Entry& oldest = entries_.at(drive.used.begin()->second);
   if (!IsWithin(*oldest.copy, lead)) return nullptr;
   drive.used.erase(drive.used.begin());

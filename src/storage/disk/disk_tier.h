@@ -53,6 +53,8 @@ class DiskTier {
   DiskPin Open(const Replica& replica) const;  // Null unless it has been saved.
   void Erase(Replica& replica);
   void EraseCopy(Replica& replica);  // If it is outgoing, it waits for a drive again.
+  // The same to make room, but it waits only once. Otherwise saves could displace each other for ever.
+  void DisplaceCopy(Replica& replica);
 
   // A save begins with the replica that has waited longest, and ends with Saved or EraseCopy.
   Replica* NextFor(const DiskLog& log);
@@ -74,6 +76,7 @@ class DiskTier {
 
   std::vector<DiskLog*> logs() const;  // Needs no lock.
   LiveSet LiveOn(const DiskLog& log);
+  const LiveSet& UsedOn(const DiskLog& log);  // Those of them that NoteUse has been told of.
 
   // The outgoing replica whose memory should be taken next, or null.
   enum class Among { kSaved, kAllButSaving, kSaving };
@@ -111,6 +114,7 @@ class DiskTier {
   struct Entry {
     Replica* replica = nullptr;
     std::shared_ptr<DiskCopy> copy;
+    bool displaced = false;  // Since it became outgoing.
     Saving saving = Saving::kForPut;
     Hook in_queue;             // While it is outgoing,
     Queue* queue = nullptr;    // and in which.
@@ -131,6 +135,7 @@ class DiskTier {
     ListBy<& Entry::on_drive> entries = {};  // The oldest first.
     size_t count = 0;
     LiveSet live = {};
+    LiveSet used_ids = {};
     std::set<std::pair<uint64_t, Version>> used = {};  // With their first segments.
     uint64_t largest_used = 0;                         // Since there were none.
     uint64_t moved_ahead = 0;  // The bytes that have been moved, less those that have been saved since.

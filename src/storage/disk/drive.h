@@ -56,6 +56,7 @@ class Drive {
 
   virtual std::string name() const = 0;
   virtual uint64_t size() const = 0;
+  virtual bool opened() const { return true; }  // Until it is, nothing that is submitted runs.
 
   // The transfers run in any order, and `done` follows the last.
   virtual void Submit(std::vector<Transfer> transfers, Done done) = 0;

@@ -1,6 +1,7 @@
 // A Drive that is one file in a folder, read and written with direct I/O.
 #pragma once
 
+#include "base/time.h"
 #include "io/descriptor.h"
 #include "rangewell/status.h"
 #include "storage/disk/drive.h"
@@ -13,9 +14,19 @@ struct DriveFile {
   uint64_t size = 0;
 };
 
+inline std::string PathOfDriveIn(const std::string& folder) { return folder + "/rangewell.disk"; }
+
 // Makes the folder and the file if need be, for this user alone, and reserves the space. Unavailable means
-// that the drive has gone bad, and Invalid that the settings are wrong.
+// that the drive has gone bad, Busy that a process which has ended still has transfers under way there, and
+// Invalid that the settings are wrong.
 Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size);
+
+Code CodeForOpening(int error, const std::string& path);  // Unavailable or Invalid, for an errno.
+
+// Opens them side by side. One that is Busy, or takes longer than `patience`, is given as a drive that has
+// stalled, and that answers once it has been opened.
+std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::string>& folders, uint64_t size,
+                                                       Duration patience);
 
 // Through io_uring, or through threads where that is forbidden, as it is in most containers.
 std::unique_ptr<Drive> DriveOn(DriveFile file);

@@ -45,6 +45,15 @@ bool Parse(ConstBuffer frame, google::protobuf::MessageLite& message) {
          message.ParseFromArray(checked.data(), static_cast<int>(trailer->length));
 }
 
+using Runs = google::protobuf::RepeatedPtrField<disk::Label::Run>;
+
+LiveSet SetOf(Runs& stored) {
+  std::vector<LiveSet::Run> runs;
+  for (disk::Label::Run& run : std::views::reverse(stored))
+    runs.push_back({run.id(), run.first_byte(), std::move(*run.mutable_bits())});
+  return LiveSet(std::move(runs));
+}
+
 disk::SegmentStart StartOf(const Geometry& geometry, const SegmentStart& start) {
   disk::SegmentStart stored;
   stored.set_log_id(geometry.log_id);
@@ -127,20 +136,25 @@ std::optional<BlockBuffer> EncodeLabel(const Geometry& geometry, const Label& la
   stored.set_segment_count(geometry.segment_count);
   stored.set_number(label.number);
   stored.set_run(label.run);
+  stored.set_spent(label.spent);
   stored.set_control(label.control);
   const size_t limit = geometry.label_blocks * kBlockBytes - sizeof(Trailer);
   size_t used = stored.ByteSizeLong();
   if (used > limit) return std::nullopt;
-  for (const LiveSet::Run& run : std::views::reverse(label.live.runs())) {
-    used += kBytesBesideBits;
-    if (used >= limit) break;
-    const size_t left_out = run.bits.size() - std::min(run.bits.size(), limit - used);
-    disk::Label::Run& added = *stored.add_runs();
-    added.set_id(run.id);
-    added.set_first_byte(run.first_byte + left_out);
-    added.set_bits(run.bits.substr(left_out));
-    used += added.bits().size();
-  }
+  const auto add = [&](const LiveSet& set, Runs& runs) {
+    for (const LiveSet::Run& run : std::views::reverse(set.runs())) {
+      used += kBytesBesideBits;
+      if (used >= limit) break;
+      const size_t left_out = run.bits.size() - std::min(run.bits.size(), limit - used);
+      disk::Label::Run& added = *runs.Add();
+      added.set_id(run.id);
+      added.set_first_byte(run.first_byte + left_out);
+      added.set_bits(run.bits.substr(left_out));
+      used += added.bits().size();
+    }
+  };
+  add(label.live, *stored.mutable_runs());
+  add(label.used, *stored.mutable_used());
   return Frame(stored.SerializeAsString());
 }
 
@@ -149,11 +163,13 @@ std::optional<Label> DecodeLabel(ConstBuffer frame, const Geometry& geometry) {
   if (!Parse(frame, stored) || stored.segment_blocks() != geometry.segment_blocks ||
       stored.segment_count() != geometry.segment_count || stored.number() > INT64_MAX)
     return std::nullopt;
-  std::vector<LiveSet::Run> runs;
-  for (disk::Label::Run& run : std::views::reverse(*stored.mutable_runs()))
-    runs.push_back({run.id(), run.first_byte(), std::move(*run.mutable_bits())});
-  return Label{stored.number(), std::move(*stored.mutable_control()), LiveSet(std::move(runs)),
-               stored.log_id(), stored.run()};
+  return Label{stored.number(),
+               std::move(*stored.mutable_control()),
+               SetOf(*stored.mutable_runs()),
+               stored.log_id(),
+               stored.run(),
+               SetOf(*stored.mutable_used()),
+               stored.spent()};
 }
 
 BlockBuffer EncodeSegmentStart(const Geometry& geometry, const SegmentStart& start) {
@@ -174,7 +190,7 @@ BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
                           std::span<const Listing> listings) {
   disk::Summary summary;
   *summary.mutable_start() = StartOf(geometry, start);
-  for (const auto& [holding, manifest, fragments, id, moved_from] : listings) {
+  for (const auto& [holding, manifest, fragments, id, moved_from, used] : listings) {
     disk::Summary::Object& object = *summary.add_objects();
     object.set_serial(id.serial);
     object.set_key(holding.key);

@@ -55,6 +55,7 @@ struct Listing {
   // Earlier listings of the same replica, the oldest first. A label that names one of them stands for this
   // one too, so a move need not wait for a label before the old place is reused.
   std::vector<ListingId> moved_from = {};
+  bool used = false;  // This is not in the summary, but in the label.
 };
 inline constexpr size_t kMaxMovedFrom = 8;
 
@@ -66,6 +67,8 @@ struct Label {
   LiveSet live;
   uint64_t log_id = 0;  // Only of one that has been read.
   uint64_t run = 0;     // As in a ListingId. Numbers repeat from one drive, or copy of one, to the next.
+  LiveSet used = {};    // Those that are to be carried on. It is left out if there is no room for it.
+  uint64_t spent = 0;   // As in a WearBudget.
 };
 
 struct SegmentStart {

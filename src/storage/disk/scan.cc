@@ -45,6 +45,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
       if (!durable && (own.run != label->run || own.number <= kept.durable_number)) continue;
       own.control = std::move(label->control);
       own.live = std::move(label->live);
+      own.used = std::move(label->used);
       found_.kept = true;
     }
   }
@@ -86,6 +87,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
   void TakeSummary(ConstBuffer frame, const SegmentStart& start) {
     for (Listing& listing : DecodeSummary(frame, geometry_, start).value_or(std::vector<Listing>())) {
       const auto named = [&](const ListingId& id) { return found_.label->live.Contains(id); };
+      listing.used = found_.label->used.Contains(listing.id);
       if (named(listing.id) || std::ranges::any_of(listing.moved_from, named))
         found_.listings.push_back(std::move(listing));
     }

@@ -15,13 +15,24 @@ class WearBudget {
 
   // An object that has never been read must leave a quarter, so that those which have been always go first.
   bool Allows(uint64_t bytes, bool ever_read, Time now) {
-    left_ = std::min(per_day_, left_ + per_day_ * Seconds(now - as_of_) / Seconds(24h));
-    as_of_ = now;
+    Refill(now);
     return left_ - static_cast<double>(bytes) >= (ever_read ? 0 : per_day_ / 4);
   }
   void Spend(uint64_t bytes) { left_ -= static_cast<double>(bytes); }
 
+  // For the next run. That gets nothing for the time in between, since only the date could tell it.
+  uint64_t Spent(Time now) {
+    Refill(now);
+    return static_cast<uint64_t>(per_day_ - left_);
+  }
+  void Resume(uint64_t spent) { left_ = std::max(0.0, per_day_ - static_cast<double>(spent)); }
+
  private:
+  void Refill(Time now) {
+    left_ = std::min(per_day_, left_ + per_day_ * Seconds(now - as_of_) / Seconds(24h));
+    as_of_ = now;
+  }
+
   double per_day_;
   double left_;
   Time as_of_;

@@ -150,7 +150,7 @@ TEST_P(KeptMemoryBetween, AnySettingsKeepWhatFits) {
     EXPECT_EQ(kept, held);
   } else {
     EXPECT_GT(successor.store.stats().object_bytes, after.memory * 0.85);
-    EXPECT_TRUE(after.apart || std::equal(kept.end() - 100, kept.end(), held.end() - 100));
+    EXPECT_TRUE(std::equal(kept.end() - 100, kept.end(), held.end() - 100));
   }
 
   successor.Thaw();

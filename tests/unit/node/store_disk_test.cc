@@ -9,7 +9,7 @@
 #include <random>
 
 #include "base/part_checker.h"
-#include "node/restart/kept.pb.h"
+#include "node/restart/kept_memory.h"
 #include "storage/disk/disk_read.h"
 #include "storage/disk/disk_tier.h"
 #include "storage/fake_drive.h"
@@ -647,6 +647,60 @@ TEST_F(StoreWithDisk, ACrashLosesNoLabelledObjectThatHasSinceBeenCarriedOn) {
   Label();
   Restart();
   EXPECT_FALSE(Has(0));
+}
+
+TEST_F(StoreWithDisk, ManyNeighboursThatWereReadAreAllCarriedOnEvenAfterARestart) {
+  for (const bool restart : {false, true}) {
+    store_.reset(), drives_.clear(), puts_ = 0;
+    Start(4 * kMiB, 32 * kMiB);
+    while (puts_ < 280) Put();
+    for (uint64_t i = 30; i < 130; ++i) store_->Open(VersionFor(i), Store::kRead);
+    if (restart) Label(), Restart();
+    while (puts_ < 440) Put();
+    EXPECT_FALSE(Has(131));
+    for (uint64_t i = 30; i < 130; ++i) ASSERT_TRUE(Has(i)) << i << ' ' << restart;
+  }
+}
+
+TEST_F(StoreWithDisk, KeptMemoryHasTheAgesOfWhatIsOnlyOnADrive) {
+  Start(4 * kMiB, 32 * kMiB);
+  for (; puts_ < 100; now_ += 1s) Put();
+  Label();
+  const Duration age = store_->AgeOf(VersionFor(5)).unused_for;
+  kept::Control control;
+  control.add_shards();
+  KeptMemory memory = std::move(*SaveMemory(*store_, *arena_, "address", control));
+  store_.reset();
+  Start(4 * kMiB, 32 * kMiB);
+  ASSERT_TRUE(RestoreMemory(std::move(memory), *store_, arena_, "address", nullptr).ok());
+  store_->disk()->Recover(StampsIn, [] {});
+  RunDrives();
+  EXPECT_TRUE(OnDisk(5) && store_->AgeOf(VersionFor(5)).unused_for == age);
+}
+
+TEST_F(StoreWithDisk, ASmallDriveTakesEachObjectOnceAndNeverRewritesItselfForEver) {
+  Start(160 * kMiB, 16 * kMiB, 1, /*writes_per_day=*/30);
+  while (puts_ < 170) Put(kMiB);
+  EXPECT_EQ(store_->stats().evictions, store_->stats().disk_evictions);
+  EXPECT_GT(store_->stats().demotions, 0U);
+  EXPECT_LT(store_->disk_counters()->bytes_written, 32 * kMiB);
+  Put(12 * kMiB);  // Twice as much is then saved ahead.
+  EXPECT_LT(store_->disk_counters()->bytes_written, 128 * kMiB);
+}
+
+TEST_F(StoreWithDisk, ARestartDoesNotRenewTheBudget) {
+  Start(4 * kMiB, 64 * kMiB, 1, /*writes_per_day=*/0.25);
+  while (puts_ < 200) Put();
+  Label();
+  store_.reset();
+  Start(4 * kMiB, 64 * kMiB, 1, /*writes_per_day=*/0.25);
+  store_->disk()->Recover(StampsIn, [] {});
+  RunDrives();
+  while (puts_ < 400) Put();
+  EXPECT_LT(store_->disk_counters()->bytes_written, 2 * kSize);
+  now_ += 6h;
+  while (puts_ < 600) Put();
+  EXPECT_NEAR(store_->disk_counters()->bytes_written, 4 * kMiB, 2 * kSize);
 }
 
 TEST_F(StoreWithDisk, AKeptLabelStandsInForOneThatFailedButNotForAnotherCopysOfTheSameNumber) {

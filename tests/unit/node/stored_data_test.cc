@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kObjectBytes = 8192;
 
 std::ifstream Sample(const char* name) {
-  return std::ifstream(std::filesystem::path(RANGEWELL_SAMPLES) / "stored-217af9ec" / name, std::ios::binary);
+  return {std::filesystem::path(RANGEWELL_SAMPLES) / "stored-217af9ec" / name, std::ios::binary};
 }
 
 io::Descriptor SealedMemory(std::ifstream file) {

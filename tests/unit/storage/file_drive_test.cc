@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -41,6 +42,31 @@ TEST_F(DriveFolder, TheFileIsThisUsersAloneAndOneNodesAtATime) {
   ASSERT_EQ(chmod(path.c_str(), 0644), 0);
   EXPECT_THAT(OpenDriveFile(folder_ + "/new", kMiB).status().message(), HasSubstr("only this user"));
   EXPECT_EQ(std::filesystem::file_size(path), 16 * kMiB);
+}
+
+// A lock without a live process's beside it is what an ended one leaves while its transfers hang.
+TEST_F(DriveFolder, OneThatAnEndedProcessStillWritesToIsOpenedOnceItHasFinished) {
+  const std::string path = OpenDriveFile(folder_, 16 * kMiB)->path;
+  io::Descriptor lingering(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_EQ(flock(lingering.number(), LOCK_EX), 0);
+  auto drives = OpenDrives({folder_, folder_ + "/sound"}, 16 * kMiB, 1h);
+  ASSERT_TRUE(drives[0].ok() && drives[1].ok());
+  EXPECT_TRUE(!(*drives[0])->opened() && (*drives[1])->opened());
+  const BlockBuffer block(1);
+  std::promise<int> read;
+  (*drives[0])->Submit({{Drive::Transfer::kRead, 0, block.bytes()}}, [&](int error) {
+    read.set_value(error);
+  });
+  lingering = io::Descriptor();
+  EXPECT_EQ(read.get_future().get(), 0);
+  (*drives[0])->Stop();
+}
+
+TEST_F(DriveFolder, AnErrorThatNoSettingCausesMeansABadDrive) {
+  for (const int error : {EIO, EBADMSG, EUCLEAN, ENOMEDIUM, ETIMEDOUT, EROFS})
+    EXPECT_EQ(CodeForOpening(error, folder_), Code::kUnavailable) << error;
+  for (const int error : {ENOENT, EACCES, ENOSPC, EROFS})
+    EXPECT_EQ(CodeForOpening(error, folder_ + "/absent"), Code::kInvalid) << error;
 }
 
 TEST_F(DriveFolder, ASizeThatCannotBeHadLeavesTheFileAsItWas) {

@@ -1,0 +1,15 @@
+# One stalled or rotten drive kept its node from starting
+
+**Who found it.** A tester who read the code against its dependencies, a model.
+
+**How it showed.** With one of two drives frozen, each new process exited with "in use already". Without io_uring the old one could not even end, and kept the port. A flipped bit in an ext4 inode also stopped every start.
+
+**The causes.** The kernel keeps a file's lock until its transfers have ended, and that was taken for a second node. A thread that waits for a drive keeps all its process's descriptors open. Only five errors meant a bad drive, and `EBADMSG` was not one. An `open` had no time limit.
+
+**The fix.** A node also takes a POSIX lock, which goes with its process. If only the old lock is left, or opening takes over 30 s, the node starts, and the drive is [held](../drives-in-doubt.md#a-drive-that-does-not-answer) until it opens.
+Starting without it was the other option, but [the pool then stops waiting for it](sound-disk-emptied.md#still-open). A node whose drive has not answered closes every descriptor before it exits. The list is now of the errors that mean a wrong setting.
+
+**The tests.** `OneThatAnEndedProcessStillWritesToIsOpenedOnceItHasFinished` and `AnErrorThatNoSettingCausesMeansABadDrive`. The exit needs a frozen block device, so only the tester's script shows it.
+
+**Left open.** Without io_uring, a node that is killed, and not stopped, keeps its port until the drive answers. The recipes in `deploy/` still wait for a drive's mount.
+A node of 217af9ec has no POSIX lock, so a newer one that is wrongly given its folder waits for it, and does not exit.

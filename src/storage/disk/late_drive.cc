@@ -1,0 +1,107 @@
+// Opening a file on a drive that has stalled may take for ever, and must not keep a node from starting.
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "storage/disk/file_drive.h"
+
+namespace rangewell::storage {
+namespace {
+
+// Shared with the thread that opens the file, which may outlast everything else.
+struct Opening {
+  std::mutex mutex;  // Guards all the rest.
+  std::condition_variable tried;
+  std::optional<Status> outcome;  // Of the last try.
+  bool late = false;              // The node has started without it.
+  bool stopped = false;
+  std::unique_ptr<Drive> drive;
+  std::vector<std::pair<std::vector<Drive::Transfer>, Drive::Done>> waiting;
+};
+
+void Open(const std::shared_ptr<Opening>& opening, const std::string& folder, uint64_t size) {
+  for (;; std::this_thread::sleep_for(1s)) {
+    Result<DriveFile> file = OpenDriveFile(folder, size);
+    std::lock_guard lock(opening->mutex);
+    if (opening->stopped) return;
+    const std::optional<Status> before = std::exchange(opening->outcome, file.status());
+    opening->tried.notify_one();
+    if (file.ok()) {
+      opening->drive = DriveOn(std::move(*file));
+      for (auto& [transfers, done] : std::exchange(opening->waiting, {}))
+        opening->drive->Submit(std::move(transfers), std::move(done));
+      return;
+    }
+    if (!opening->late && file.status().code() != Code::kBusy) return;
+    if (!before || before->message() != file.status().message())
+      spdlog::error("{}. This node keeps trying", file.status().message());
+  }
+}
+
+class LateDrive final : public Drive {
+ public:
+  LateDrive(std::shared_ptr<Opening> opening, std::string path, uint64_t size)
+      : opening_(std::move(opening)), path_(std::move(path)), size_(size / kBlockBytes * kBlockBytes) {}
+  ~LateDrive() override {
+    Stop();
+    opening_->drive.reset();
+  }
+
+  void Stop() override {
+    std::unique_lock lock(opening_->mutex);
+    opening_->stopped = true;
+    opening_->waiting.clear();
+    lock.unlock();  // A callback that it waits for may submit more.
+    if (opening_->drive) opening_->drive->Stop();
+  }
+
+  std::string name() const override { return path_; }
+  uint64_t size() const override { return size_; }
+  bool opened() const override {
+    std::lock_guard lock(opening_->mutex);
+    return opening_->drive != nullptr;
+  }
+
+  void Submit(std::vector<Transfer> transfers, Done done) override {
+    std::lock_guard lock(opening_->mutex);
+    if (opening_->drive) return opening_->drive->Submit(std::move(transfers), std::move(done));
+    opening_->waiting.emplace_back(std::move(transfers), std::move(done));
+  }
+
+ private:
+  const std::shared_ptr<Opening> opening_;
+  const std::string path_;
+  const uint64_t size_;
+};
+
+}  // namespace
+
+std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::string>& folders, uint64_t size,
+                                                       Duration patience) {
+  const auto until = std::chrono::steady_clock::now() + patience;
+  std::vector<std::pair<std::shared_ptr<Opening>, std::thread>> openings;
+  for (const std::string& folder : folders) {
+    const auto opening = std::make_shared<Opening>();
+    openings.emplace_back(opening, std::thread(Open, opening, folder, size));
+  }
+  std::vector<Result<std::unique_ptr<Drive>>> drives;
+  for (auto& [opening, thread] : openings) {
+    std::unique_lock lock(opening->mutex);
+    opening->tried.wait_until(lock, until, [&opening = opening] { return opening->outcome.has_value(); });
+    opening->late = !opening->outcome || opening->outcome->code() == Code::kBusy;
+    if (opening->late) {
+      thread.detach();
+      drives.emplace_back(std::unique_ptr<Drive>(
+          std::make_unique<LateDrive>(opening, PathOfDriveIn(folders[drives.size()]), size)));
+      continue;
+    }
+    thread.join();
+    opening->drive ? drives.emplace_back(std::move(opening->drive)) : drives.emplace_back(*opening->outcome);
+  }
+  return drives;
+}
+
+}  // namespace rangewell::storage
