@@ -414,6 +414,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [labels-in-reverse.md](bugs/labels-in-reverse.md): Two labels were written in reverse, and a stop took 10 s
 - [moved-before-a-label.md](bugs/moved-before-a-label.md): A crash lost labelled objects that had just been carried on
 - [failed-read-taken-for-damage.md](bugs/failed-read-taken-for-damage.md): A read that failed or stalled was taken for damage, or for a blank drive
+- [held-drive-beside-drains-and-outages.md](bugs/held-drive-beside-drains-and-outages.md): A drive that came back stopped a pool without a ledger, and a drain left a held one behind
 - [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart
 - [read-objects-overwritten.md](bugs/read-objects-overwritten.md): Objects that had been read were overwritten on an idle drive, or after a restart
 - [small-drive-rewrote-itself.md](bugs/small-drive-rewrote-itself.md): A small drive rewrote itself until its budget was spent, and each start renewed that

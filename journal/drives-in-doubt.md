@@ -33,4 +33,4 @@ Those replicas come back while readers run. So the node ends its leases first, a
 **A bad block** must not hold a whole drive, nor keep its object *unavailable* for ever. A failed read is tried four times a second, each time beside a read of a label. It counts as damage after 40 failures in a row at which a label could be read.
 That is a judgement: a volume that lacks one of its devices for over 10 s, but not the one with the labels, loses what is asked for there, or at a start what is listed there. A file that is cut short is damaged at once.
 
-**Left open.** A dead drive holds the checkpoint until its node is started without it. A drain does not wait for a held drive.
+**Left open.** A dead drive holds the checkpoint until its node is started without it.

@@ -442,7 +442,8 @@ void Store::SetDraining(bool draining) {
 
 bool Store::DrainIfEmpty() {
   std::lock_guard lock(mutex_);
-  if (index_.size() > 0) return false;
+  if (index_.size() > 0 || (disk_ && std::ranges::any_of(disk_->tier().logs(), &storage::DiskLog::away)))
+    return false;
   if (!draining_.exchange(true)) ++drains_begun_;
   return true;
 }

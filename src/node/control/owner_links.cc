@@ -62,6 +62,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
     if (oldest == nullptr || oldest->allegiance().pool_id() == allegiance_.pool_id())
       shards_.NoteLabel(oldest);
   };
+  const auto in_touch = [this] { return shards_.OldestSync() > loop_.Now() - kHeartbeatInterval; };
   const auto rejoin = [this](const kept::Control& joined) {
     for (auto& [address, link] : links_) {
       if (link.channel) Redial(link, "reconnecting, to have a drive that is back judged");
@@ -69,7 +70,8 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
     shards_ = ShardTable(joined, /*damaged=*/true);
     SetLeases();
   };
-  disk_labels_.emplace(loop, *store.disk(), DiskLabels::Hooks{[this] { return Save(); }, labelled, rejoin});
+  disk_labels_.emplace(loop, *store.disk(),
+                       DiskLabels::Hooks{[this] { return Save(); }, labelled, in_touch, rejoin});
 }
 
 void OwnerLinks::Resume(kept::Control saved, bool damaged) {
@@ -231,7 +233,10 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_used(stats.used);
   SetRoom(heartbeat.mutable_room(), store_.room());
   heartbeat.set_object_bytes(stats.object_bytes);
-  heartbeat.set_replicas(stats.replicas);
+  // A drain is not over while a drive is held, even if nobody knows what that has.
+  const storage::DiskCounters* disks = stats.draining ? store_.disk_counters() : nullptr;
+  heartbeat.set_replicas(
+      stats.replicas + (disks != nullptr ? std::max<uint64_t>(disks->held_replicas, disks->held_drives) : 0));
   heartbeat.set_incoming(stats.unpublished);
   heartbeat.set_draining(stats.draining);
   heartbeat.set_drain_order(drain_order_);

@@ -197,14 +197,14 @@ void DiskLabels::Watch(Drive& drive, Duration still) {
     spdlog::error("the {} replicas on {} are held: they are kept, but count as lost until it answers",
                   drive.held->listings.size(), log.name());
   }
-  if (!log.stalled()) TakeBack(drive);
+  // Without the ledger, the node could not get back the leases and the votes that it gives up for this.
+  if (!log.stalled() && hooks_.in_touch()) TakeBack(drive);
 }
 
 // The pool has logged the changes since the drive's label, since that has held its checkpoints back.
 void DiskLabels::TakeBack(Drive& drive) {
   storage::DiskLog& log = *drive.log;
   kept::Control joined = hooks_.control();
-  if (joined.shards().empty()) return;  // Until the node has a pool.
   Held held = *std::exchange(drive.held, std::nullopt);
   if (held.listings.empty()) return log.EndReturn();
   if (!AreOfOnePool(held.control, joined)) {

@@ -23,6 +23,8 @@ class DiskLabels {
     std::function<kept::Control()> control;  // The node's, now.
     // Is given, for each shard, the state in the oldest label that any replica rests on.
     std::function<void(const kept::Control*)> labelled;
+    // Whether every shard's owner has just given it a lease, and so could give it another.
+    std::function<bool()> in_touch;
     // Ends the node's leases, and has it attach again with this state of its shards.
     std::function<void(const kept::Control&)> rejoin;
   };

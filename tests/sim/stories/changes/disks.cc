@@ -600,6 +600,40 @@ TEST_P(Disks, OneThatIsHeldIsAwaitedAfterItsNodeHasStopped) {
   ExpectServed(*holder);
 }
 
+TEST_P(Disks, OneThatAnswersWhileTheLedgerIsAwayStaysHeldAndStopsNoRead) {
+  BeginWithOneCopy(/*drives=*/1);
+  Put("in memory", /*replicas=*/3);
+  Silence();
+  AwaitMissForSilence();
+  Cut(sim->ledger().place().id);
+  sim->RunFor(5s);
+  EndSilence();
+  sim->RunFor(25s);
+  EXPECT_CODE(Read("in memory"), kOk);
+  Heal();
+  Until([&] { return HeldDrives() == 0; });
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, ADrainWaitsForOneThatIsHeld) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  AwaitMissForSilence();
+  const auto in_memory = holder->node->store().List();
+  const auto outcome = std::make_shared<std::optional<Status>>();
+  sim->Drain(0, *holder, 2min, [outcome](const Status& status) { *outcome = status; });
+  sim->RunFor(30s);
+  EXPECT_FALSE(outcome->has_value());
+  EXPECT_FALSE(holder->node->store().DrainIfEmpty());
+  for (const node::Holding& moved : in_memory)
+    holder->unjudged[moved.version] = moved.key;  // It may have them too.
+  EndSilence();
+  Until([&] { return outcome->has_value(); });
+  EXPECT_TRUE(outcome->value_or(Status(Code::kTimeout, "")).ok());
+  sim->Kill(*holder);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
 TEST_P(Disks, OneThatComesBackCostsItsFellowNothing) {
   BeginWithOneCopy(/*drives=*/2);
   PutUntil([&] { return holder->node->stats().demotions >= 30; });
