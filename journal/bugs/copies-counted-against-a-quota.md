@@ -8,7 +8,7 @@
 
 **Fix.** Such replicas [yield](../quotas-and-disks.md): they cease to count without being lost, on every node, before anything is evicted.
 
-**Tests.** The stories `QuotaWithDisks`. Those of a drain, of repairs and of reads each failed on 8 seeds of 8 before. `OnceThePutsHaveEndedNothingIsEvictedWhateverHappens` failed on 5.
+**Tests.** The stories `QuotaWithDisks`. Those of a drain, of repairs and of reads each failed on 8 seeds of 8 before. `OnceThePutsHaveEndedNothingIsEvictedWhateverHappens` failed on 5, and now passes on 169 of 169.
 The tester's three scripts now lose nothing.
 
 **The price.** In a namespace at its quota, an object that returns to memory soon leaves it again. A copy that no drive has room for stays in memory uncounted.

@@ -8,6 +8,6 @@
 
 **Fix.** A replica counts from when it enters memory until it leaves (`Namespaces::SetInMemory`). `Store::Trim` takes a namespace's outgoing replicas before those of the policy.
 
-**Test.** `QuotaWithDisks.WhatIsAboutToLeaveMemoryCountsAndGoesFirst` failed on 8 seeds of 8. Both scripts now show no harm.
+**Test.** `QuotaWithDisks.WhatIsAboutToLeaveMemoryCountsAndGoesFirst` failed on 8 seeds of 8. It then always restarted the node, which hid a planted bug in the trimming, so half the seeds no longer do. Both scripts now show no harm.
 
 **The price.** An index of the outgoing by namespace, of about 60 bytes each. At the upgrade, a namespace that was over its quota in this way is trimmed. What it has on a drive only leaves memory.

@@ -372,7 +372,7 @@ TEST_P(QuotaWithDisks, WhatIsAboutToLeaveMemoryCountsAndGoesFirst) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory / 2, .drives = 1});
   for (int i = 0; i < kObjects; ++i) sim->Await(sim->Put(0, std::to_string(i), kSmall));
   LowerQuota(BytesCounted());
-  RestartWithMemory(sim->nodes()[0]);
+  if (GetParam() % 2 == 0) RestartWithMemory(sim->nodes()[0]);  // Nothing is outgoing after that.
   ExpectNoMoreEvictions(kMemory);
   LowerQuota(kKept * kSmall);
   EXPECT_EQ(BytesHeld(*sim), kKept * kSmall);
