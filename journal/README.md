@@ -180,7 +180,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
+- [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
+- [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
@@ -351,6 +353,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [member-from-disk-taken-for-known.md](bugs/member-from-disk-taken-for-known.md): A node that started from its disk caused false misses until its inventory ended
 - [commit-ahead-of-its-tombstone.md](bugs/commit-ahead-of-its-tombstone.md): A replica could be committed before its put's tombstone was in the ledger
 - [remove-says-false-for-a-silent-holder.md](bugs/remove-says-false-for-a-silent-holder.md): After a cold takeover, a remove of an object whose only holder is silent says *false*
+- [ttl-began-before-the-commit.md](bugs/ttl-began-before-the-commit.md): A `ttl` began before the commit
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted

@@ -754,6 +754,24 @@ BUGS = [
         "",
     ),
     Bug(
+        "expiry: a ttl begins before the commit",
+        "src/meta/index/puts.cc",
+        "StartTtl(*entry, put->ttl_ms);",
+        "",
+    ),
+    Bug(
+        "expiry: a node's clock keeps what it gained in a silence",
+        "src/node/control/expiries.cc",
+        "*clock.to_unix_time - (WithClockMargin(since) - since)",
+        "*clock.to_unix_time",
+    ),
+    Bug(
+        "listing: a remove that is under way counts as done",
+        "src/meta/index/listing.cc",
+        "if (entry.phase == Entry::kPreparing) return true;",
+        "if (entry.phase == Entry::kPreparing || entry.phase == Entry::kRetiring) return true;",
+    ),
+    Bug(
         "expiry: a relay is not told of it",
         "src/meta/placement/relays.cc",
         "wire::SetOrigin(order.mutable_origin(), entry.origin);",

@@ -16,10 +16,10 @@ uint64_t RoundBetween(uint64_t low, uint64_t high) { return high & ~(std::bit_fl
 
 // False if it is too soon to say whether the object exists.
 bool AddIfItExists(Catalog& catalog, const Entry& entry, wire::Listing& listing) {
-  if (entry.phase == Entry::kPreparing || entry.phase == Entry::kRetiring) return true;
+  if (entry.phase == Entry::kPreparing) return true;
   const uint64_t now_ms = catalog.UnixMillis();
   const Catalog::Standing standing = catalog.StandingOf(entry);
-  if (standing == Catalog::Standing::kLost) return true;
+  if (standing == Catalog::Standing::kLost) return !catalog.UnheardOf(&entry).stuck;
   if (standing == Catalog::Standing::kUnknown || !entry.described) return false;
   wire::Listing::Object& object = *listing.add_objects();
   object.set_key(entry.key.substr(NamespaceOf(entry.key).size() + 1));

@@ -194,16 +194,24 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   entry.phase = Entry::kPreparing;
   entry.origin = {catalog_.tenure().NextStamp(), static_cast<uint8_t>(holders.size()),
                   !commit.exact_replicas()};
-  // The clock is rounded down, and no object may go early.
-  if (commit.ttl_ms() != 0) entry.origin.expires_ms = catalog_.UnixMillis() + 1 + commit.ttl_ms();
+  // For a later owner that has to finish the commit. It cannot tell whether this one had begun it.
+  StartTtl(entry, commit.ttl_ms());
   entry.size = manifest->size();
   entry.digest = manifest->Digest();
   entry.replica_set = std::move(replica_set);
   entry.described = true;
   entry.last_used = services_.loop.Now();
   catalog_.KeepManifest(entry, manifest->bytes());
-  Prepare(entry, std::make_shared<Put>(Put{commit.key(), version, entry.serial, holders,
-                                           AttachmentsOf(holders), writer_host, std::move(respond)}));
+  Prepare(entry,
+          std::make_shared<Put>(Put{commit.key(), version, entry.serial, holders, AttachmentsOf(holders),
+                                    commit.ttl_ms(), writer_host, std::move(respond)}));
+}
+
+void Puts::StartTtl(Entry& entry, uint64_t ttl_ms) {
+  if (ttl_ms == 0) return;
+  // The clock is rounded down, and no object may go early.
+  entry.origin.expires_ms = catalog_.UnixMillis() + 1 + ttl_ms;
+  services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
 }
 
 // While these stay the same, no holder has failed as far as this owner knows, or shown a new inventory.
@@ -265,6 +273,7 @@ void Puts::CommitAll(const PutPtr& put) {
   Entry* entry = catalog_.Find(put->key, put->serial);
   if (entry == nullptr) return put->respond({});
   entry->phase = Entry::kCommitting;
+  StartTtl(*entry, put->ttl_ms);
   for (const Copy& copy : entry->copies) {
     const bool of_older_version =
         copy.state == Copy::kAway && std::ranges::count(put->holders, copy.node) == 0;

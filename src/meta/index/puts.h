@@ -38,6 +38,7 @@ class Puts {
     uint64_t serial;  // Of its entry.
     NodeIds holders;
     Serials attachments;
+    uint64_t ttl_ms;
     std::string writer_host;
     Respond respond;
   };
@@ -66,6 +67,7 @@ class Puts {
   bool NodesAreAttaching() const;
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
   Serials AttachmentsOf(const NodeIds& holders) const;
+  void StartTtl(Entry& entry, uint64_t ttl_ms);
   void Prepare(Entry& entry, const PutPtr& put);
   void Decide(const PutPtr& put, bool prepared);
   void CommitAll(const PutPtr& put);

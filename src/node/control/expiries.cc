@@ -1,6 +1,7 @@
 #include "node/control/expiries.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/limits.h"
 
@@ -17,12 +18,15 @@ Duration SinceEpoch(uint64_t unix_ms) {
 
 }  // namespace
 
-// A heartbeat that was held up says little, and so changes nothing.
+// A heartbeat that was held up says little. What was known before then still holds, less what this node's
+// clock may have gained since.
 void Expiries::SetClock(uint32_t shard, const ClockReading& reading) {
   const Duration least = SinceEpoch(reading.unix_ms) - reading.heard.time_since_epoch();
   const Duration most = least + (reading.heard - std::clamp(reading.asked, kLongAgo, reading.heard)) + 1ms;
-  std::optional<Duration>& offset = shards_.at(shard).to_unix_time;
-  offset = std::clamp(offset.value_or(least), least, most);
+  Shard& clock = shards_.at(shard);
+  const Duration since = reading.heard - std::exchange(clock.read_at, reading.heard);
+  const Duration known = clock.to_unix_time ? *clock.to_unix_time - (WithClockMargin(since) - since) : least;
+  clock.to_unix_time = std::clamp(known, least, most);
 }
 
 Time Expiries::Shard::TimeOf(uint64_t expires_ms) const {

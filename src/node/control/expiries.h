@@ -41,6 +41,7 @@ class Expiries {
     Time TimeOf(uint64_t expires_ms) const;
 
     std::optional<Duration> to_unix_time;  // It errs on the low side, so that nothing expires early.
+    Time read_at;
     absl::btree_set<std::pair<uint64_t, Version>> replicas;
   };
 

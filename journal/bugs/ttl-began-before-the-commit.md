@@ -1,0 +1,38 @@
+# A `ttl` began before the commit
+
+**Who found it.** A tester of the metadata, a model.
+
+**How it showed.** In a pool with disks, a put of a key that had just been removed waited 1.2 s for etcd. With a `ttl` of 1 s it said *true*, and the key was a miss at once.
+
+**The cause.** The owner fixed the expiry when the writer's request came. The holders had then still to prepare, the standby to hear, and the tombstone to count.
+
+**The fix.** The owner fixes it again as it orders the commit, and tells the standby. Prepared replicas keep the first date, for a later owner that has to finish the commit. Where a later owner hears of two dates for one version, it takes the later.
+
+**The tests.** `AWaitForTheLedgerDoesNotCount` and `NorDoesAWaitForAHolderToPrepare`. The second failed before. The first was rewritten after the fix, and its plant, "a ttl begins before the commit", shows that it can fail.
+The tester's script showed harm before, and shows none now.
+
+**A wrong guess.** My first story delayed every answer of the ledger by 1.2 s. The owner then lost its shard, which is how the case below was found.
+
+**The cost.** One more message to the standby for a put that has a `ttl`. Not measured.
+
+## The last round trip
+
+A holder may stall after the order to commit has left. I considered three ways to leave that out of the `ttl` too, and built none.
+
+| Way | Why not |
+| --- | --- |
+| After a slow commit, set the date again and tell the holders | The first holder's replica may have been read for seconds by then, so the object would outlive its `ttl` by more than the 2 s that are promised |
+| Commit with a late date, and shorten it afterwards | If the owner loses power just after it has acknowledged, the object expires seconds late |
+| The same, and wait for the holders before answering | A stall in that round trip looks the same to the writer |
+
+Some message is always the last, and the answer to the writer can stall as well. The `ttl` counts from the commit, as the manual says.
+
+## Still open
+
+If the shard changes hands while the put waits for its tombstone, the next owner finds prepared replicas and commits them with the first date. After a stall of 3 s, an object with a `ttl` of 10 s is a miss before 9 s.
+`ButItStillDoesIfTheShardChangesHandsMeanwhile` shows it.
+
+Starting the `ttl` afresh there is not safe. A holder that was only prepared may return long after the others had committed, the put was acknowledged and the object expired. It would then revive the object.
+
+**To try next.** It is safe if *every* member of the replica set reports itself as only prepared. So keep the length of the `ttl` with a prepared replica, and let the new owner put off the commit until each member has reported or is absent.
+That changes when an inventory may end, and so belongs in the model first.
