@@ -42,11 +42,14 @@ placed() {
 }
 
 clock() { printf '%d:%02d' $(($1 / 60)) $(($1 % 60)); }
-row() { printf '%-20s %-8s %6s %6s %10s\n' "$@"; }
+row() { printf '%-20s %-8s %6s %6s %10s %7s\n' "$@"; }
+# The seconds for which a virtual machine's host has kept its processors from it. Tests with deadlines fail by that.
+stolen() { awk -v tick="$(getconf CLK_TCK)" '/^cpu / { print int($9 / tick) }' /proc/stat; }
 
 # stage NAME PLACE COMMAND...: a stage counts as failed until it has passed.
 stage() {
-  local name=$1 place=$2 began=$SECONDS result=FAILED TIMEFORMAT='%0U + %0S' processor
+  local name=$1 place=$2 began=$SECONDS result=FAILED TIMEFORMAT='%0U + %0S' processor stolen_before
+  stolen_before=$(stolen)
   shift 2
   echo "[$(clock $began)] $name: $*" | tee "$logs/$name.log"
   # An engine distrusts a model if the folders above it change, so stages share no temporary folder.
@@ -57,7 +60,8 @@ stage() {
       </dev/null &>>"$logs/$name.log"
   } 2>&1) && touch "$logs/$name.passed" && result=passed
   rm -rf "${scratch:?}/$name"
-  row "$name" $result "$(clock $began)" "$(clock $((SECONDS - began)))" "$(clock $((processor)))" >>"$logs/times"
+  row "$name" $result "$(clock $began)" "$(clock $((SECONDS - began)))" "$(clock $((processor)))" \
+    "$(clock $(($(stolen) - stolen_before)))" >>"$logs/times"
   echo "[$(clock $SECONDS)] $name: $result"
   passed "$name"
 }
@@ -67,7 +71,16 @@ passed() {
   for name; do [ -e "$logs/$name.passed" ] || return; done
 }
 
+# culprits LOG: what pytest, GoogleTest, CTest, a sanitizer or a compiler names as failed, or else its last lines.
+culprits() {
+  local lines
+  lines=$(grep -aE '^(FAILED|ERROR):? |^\[  FAILED  \] .* ms\)$|^\s+[0-9]+ - \S+ \(|^SUMMARY: |: error: ' "$1") ||
+    lines=$(tail -n 5 "$1")
+  awk '!seen[$0]++ && ++n <= 12 { print "  " substr($0, 1, 200) } END { if (n > 12) print "  and " n - 12 " more" }' <<<"$lines"
+}
+
 # Waits for every stage. Shows the totals of those that passed, the whole output of the others, and the times.
+# What failed comes last and in short, since often only the end of the output is kept.
 finish() {
   local log name failed=()
   wait
@@ -84,8 +97,12 @@ finish() {
     grep -avE '^ +Start +[0-9]+: |^ *[0-9]+/[0-9]+ Test .* Passed ' "$logs/$name.log"
   done
   echo
-  row Stage Result Began Took Processor
+  row Stage Result Began Took Processor Stolen
   cat "$logs/times"
+  for name in "${failed[@]}"; do
+    printf '\n%s failed:\n' "$name"
+    culprits "$logs/$name.log"
+  done
   echo "In all $(clock $SECONDS). Failed: ${failed[*]:-none}."
   exit $((${#failed[@]} > 0))
 }
