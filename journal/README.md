@@ -184,6 +184,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
+- [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
@@ -343,6 +344,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
+- [touch-did-not-move-the-young.md](bugs/touch-did-not-move-the-young.md): A namespace at its quota evicted first what it had just touched
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit
 - [transformers-example-followed-the-models-settings.md](bugs/transformers-example-followed-the-models-settings.md): The transformers example gave wrong tokens for some models' own settings
 - [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration

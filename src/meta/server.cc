@@ -249,7 +249,8 @@ void Server::Spread(const wire::Spread& spread, const std::string& reader_host, 
   shard != nullptr ? shard->Spread(spread, reader_host, answer) : answer(nullptr);
 }
 
-void Server::HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond) {
+void Server::HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond,
+                          bool map_is_fresh) {
   const std::string& key = message.has_place()    ? message.place().key()
                            : message.has_commit() ? message.commit().key()
                                                   : message.remove().key();
@@ -267,7 +268,17 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   }
   if (shard->closing())
     return respond(wire::ResponseMessage(wire::RETRY, "the key's shard is being handed over"));
-  if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
+  if (message.has_place()) {
+    wire::Message targets = shard->Place(message.place(), writer_host);
+    if (targets.response().answer() != wire::INVALID || map_is_fresh ||
+        QuotaOf(membership_->map(), NamespaceOf(key)) == 0)
+      return respond(std::move(targets));
+    // Another server may just have acknowledged a larger quota.
+    return membership_->AfterNextPoll([this, message, writer_host, respond](bool read) mutable {
+      read ? HandleChange(message, writer_host, respond, /*map_is_fresh=*/true)
+           : respond(wire::ResponseMessage(wire::RETRY, "the namespace's quota is being looked up"));
+    });
+  }
   if (message.has_commit()) return shard->Commit(*message.mutable_commit(), writer_host, respond);
   shard->Remove(message.remove(), respond);
 }

@@ -70,7 +70,8 @@ class Server {
   void Send(uint64_t peer, uint64_t call, wire::Message message);
   void Handle(uint64_t peer, wire::Request& request);
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
-  void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond);
+  void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond,
+                    bool map_is_fresh = false);
   void HandleNamespaceCall(const wire::Message& call, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
   void CheckDrain(const wire::Drain& drain, const Respond& respond);

@@ -754,6 +754,24 @@ BUGS = [
         "",
     ),
     Bug(
+        "quotas: a put is refused by an old map",
+        "src/meta/server.cc",
+        "!= wire::INVALID || map_is_fresh",
+        "!= wire::INVALID || map_is_fresh || true",
+    ),
+    Bug(
+        "eviction: a new object goes before one whose read has ended",
+        "src/storage/eviction/recency_policy.cc",
+        "if (!search.in_place_of_oldest) coldest =",
+        "if (false) coldest =",
+    ),
+    Bug(
+        "eviction: an object counts as being read long after its last read",
+        "src/storage/index/replica.cc",
+        "now < last_read_ + kReadsFadeOver && ",
+        "",
+    ),
+    Bug(
         "expiry: a ttl begins before the commit",
         "src/meta/index/puts.cc",
         "StartTtl(*entry, put->ttl_ms);",

@@ -137,8 +137,8 @@ void Membership::PollNow() {
   if (poll_again_) return;
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
-  auto polled = [this, began = loop_.Now(), id = id_, groups = groups_landed_,
-                 expected = revision_](std::optional<ledger::Page> page) {
+  auto polled = [this, began = loop_.Now(), id = id_, groups = groups_landed_, expected = revision_,
+                 waiting = std::exchange(awaiting_poll_, {})](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
     if (page) Answered();
@@ -147,8 +147,14 @@ void Membership::PollNow() {
     last_poll_began_ = began;
     polling_ = false;
     if (poll_again_ && page) PollNow();
+    for (const auto& done : waiting) done(page.has_value());
   };
   ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
+}
+
+void Membership::AfterNextPoll(std::function<void(bool)> done) {
+  constexpr size_t kMaxWaiting = 4096;
+  awaiting_poll_.size() < kMaxWaiting ? awaiting_poll_.push_back(std::move(done)) : done(false);
 }
 
 void Membership::Polled(const ledger::Page& page, bool lost_writes) {

@@ -95,6 +95,8 @@ class Membership {
   // For when the ledger shows in some other way that this server has been expelled.
   void StartOver();
   void PollNow();
+  // `done` is told whether the map now has all that the ledger had at this call.
+  void AfterNextPoll(std::function<void(bool read)> done);
 
  private:
   struct Watch {
@@ -181,6 +183,7 @@ class Membership {
 
   bool polling_ = false;
   bool poll_again_ = false;
+  std::vector<std::function<void(bool)>> awaiting_poll_;
   bool swapping_ = false;
   Time last_poll_;
   Time last_tick_;

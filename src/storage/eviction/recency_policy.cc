@@ -17,6 +17,10 @@ constexpr uint16_t kMaxFollowers = 255;
 // Millions may grow old with one write, or lie before the first of a namespace. One call deals with this
 // many.
 constexpr int kMaxStepsPerCall = 1024;
+// If the next to go was used this lately, so many more are looked at. Replicas that were passed over lie
+// there.
+constexpr Duration kJustUsed = 2s;
+constexpr int kLookAhead = 64;
 constexpr size_t kSamplesPerTurnover = 1024;
 constexpr size_t kMaxSamples = 16 * kSamplesPerTurnover;
 
@@ -88,10 +92,7 @@ void RecencyPolicy::Read(Replica& replica, Time now) {
 }
 
 // This counts as a use, though not one that makes a spare young again.
-void RecencyPolicy::Touch(Replica& replica, Time now) {
-  auto& entry = replica.policy_state<Entry>();
-  Move(entry, {.young_since = entry.place.young_since, .rank = written_ + Lead(replica), .when = now});
-}
+void RecencyPolicy::Touch(Replica& replica, Time now) { Requeue(replica.policy_state<Entry>(), now); }
 
 void RecencyPolicy::SetSpare(Replica& replica, bool spare) {
   auto& entry = replica.policy_state<Entry>();
@@ -185,6 +186,32 @@ EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
   return {};
 }
 
+// A node cannot tell a read that has ended from one that has paused. If puts come fast and each is read once,
+// the only idle replicas are those that were just put. So a replica whose one read has been silent for longer
+// goes instead. But it stays if such replicas are fewer than the idle ones, as a long read's in a flood is.
+Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, std::span<Entry* const> passed_over,
+                                       const Search& search) {
+  Replica* oldest_idle = &idle.replica();
+  if (search.now - oldest_idle->last_used >= kJustUsed) return *oldest_idle;
+  Replica* oldest_paused = nullptr;
+  int more_paused = 0;
+  const auto weigh = [&](const Entry& entry) {
+    Replica& replica = entry.replica();
+    if ((search.mark && replica.mark() != search.mark) || search.must_stay(replica)) return;
+    if (replica.followers > idle.replica().followers) return;  // It has its lead for a reason.
+    const bool paused = replica.BeingRead(search.now);
+    if (paused && RecentReads(replica, search.now) > 1) return;
+    more_paused += paused ? 1 : -1;
+    Replica*& oldest = paused ? oldest_paused : oldest_idle;
+    if (oldest == nullptr || replica.last_used < oldest->last_used) oldest = &replica;
+  };
+  for (const Entry* entry : passed_over) weigh(*entry);
+  auto next = all_.iterator_to(idle);
+  for (int steps = 0; steps < kLookAhead && next != all_.end(); ++steps) weigh(*next++);
+  return more_paused >= 0 && oldest_paused->last_used < oldest_idle->last_used ? *oldest_paused
+                                                                               : *oldest_idle;
+}
+
 EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
   if (search.mark && !groups_.contains(*search.mark)) return {};
   Group* group = search.mark ? &groups_.at(*search.mark) : nullptr;
@@ -203,7 +230,10 @@ EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
     const double reads = search.must_stay(replica) ? INFINITY : RecentReads(replica, search.now);
     const bool idle = reads < INFINITY && !replica.BeingRead(search.now);
     if (idle || reads < fewest_reads) coldest = {&replica}, fewest_reads = reads;
-    if (idle) break;
+    if (idle) {
+      if (!search.in_place_of_oldest) coldest = {&OlderInPlaceOf(*next, passed_over, search)};
+      break;
+    }
     passed_over.push_back(&*next);
     if (group != nullptr && passed_over.size() == group->entries) break;
   }

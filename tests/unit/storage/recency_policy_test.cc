@@ -96,6 +96,46 @@ TEST_F(RecencyPolicyTest, ALongReadKeepsItsObjectBetweenItsRequests) {
   }
 }
 
+TEST_F(RecencyPolicyTest, ANewObjectOutlivesOlderOnesWhoseOneReadHasEnded) {
+  constexpr uint64_t kUnread = kCapacity / 4;
+  for (int i = 0; i < 1000; ++i, now_ += 2ms) {
+    Write(1);
+    if (written_ <= kUnread) continue;
+    ASSERT_TRUE(Read(written_ - kUnread - 1)) << i;
+    Read(written_ - kUnread - 1, /*reads=*/0);
+  }
+}
+
+TEST_F(RecencyPolicyTest, AndThoseThatWereMuchReadSecondsAgo) {
+  Write(kCapacity - 1);
+  for (uint64_t object = 0; object < written_; ++object) Read(object, 100);
+  now_ += 3s;
+  Write(5);
+  for (uint64_t object = kCapacity - 1; object < written_; ++object)
+    EXPECT_TRUE(held_.contains(object)) << object;
+}
+
+TEST_F(RecencyPolicyTest, ButAFloodOfThemDoesNotEndALongReadThatFillsMostOfTheNode) {
+  Write(3);
+  Read(0);
+  for (int request = 0; request < 20; ++request) {
+    Read(0, /*reads=*/0);
+    for (int i = 0; i < 10; ++i, ++written_) {
+      now_ += 90ms;
+      Evict();
+      Add({.low = written_});
+    }
+    ASSERT_TRUE(held_.contains(0)) << request;
+  }
+}
+
+TEST_F(RecencyPolicyTest, ATouchIsAUseWhetherOrNotItsObjectIsYoung) {
+  for (int i = 0; i < 15; ++i, now_ += 1s) Write(1);
+  Touch(0, 0), Touch(10, 0);
+  while (held_.size() > 2) Evict();
+  EXPECT_TRUE(held_.contains(0) && held_.contains(10));
+}
+
 TEST_F(RecencyPolicyTest, AFirstReadMayComeLateHoweverMuchElseIsRead) {
   constexpr uint64_t kDelay = kCapacity / 2;
   Write(kDelay);

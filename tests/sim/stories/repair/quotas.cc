@@ -147,6 +147,16 @@ TEST_P(Story, AQuotaKeepsTheNewestObjectsThroughFaults) {
   flood();
 }
 
+TEST_P(Story, NoPutIsRefusedForAQuotaThatHasJustBeenLifted) {
+  Begin();
+  for (int i = 0; i < 12; ++i) {
+    ASSERT_TRUE(SetQuota(*sim, 0, kSize).ok());
+    sim->RunFor(1s);
+    ASSERT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
+    EXPECT_CODE(Put(std::to_string(i)), kOk);
+  }
+}
+
 TEST_P(Story, AQuotaThatWasHeldUpDoesNotUndoALaterOne) {
   Begin();
   for (int i = 0; i < 5; ++i) Put(std::to_string(i));
