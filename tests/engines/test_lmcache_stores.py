@@ -19,7 +19,8 @@ pytestmark = pytest.mark.timeout(900)
 
 @pytest.fixture(scope="module", params=[in_one_process(CPU_RELEASE, "lmcache")])
 def served(request, llama, tmp_path_factory) -> Iterator[tuple[PoolSite, VllmServer]]:
-    folder, options = tmp_path_factory.mktemp("lmcache"), ["-tp=2", "--max-num-batched-tokens=400"]
+    folder = tmp_path_factory.mktemp("lmcache")
+    options = ["-tp=2", "--max-num-batched-tokens=400", "--num-gpu-blocks-override=17"]
     with pool_that_is_down(folder) as (cluster, pool):
         (site := PoolSite(cluster, pool)).heal()
         caches = [LmcacheServer(cluster.address, folder / f"lmcache-{index}.log") for index in range(2)]
@@ -47,6 +48,9 @@ def test_lmcache_stores_no_chunk_before_it_is_computed(served):
     prompt = random_tokens("ahead", 1100)
     right = engine.submit(prompt, cache_salt="apart").tokens
     through_lmcache(engine, prompt[:300], 256)
+    # The lookup has its answer in time only if the request waits, here for the pages of another.
+    ahead = engine.submit(random_tokens("in the way", 1100), max_tokens=100, ignore_eos=True)
+    eventually(lambda: engine.metric("num_requests_running") or ahead.has_ended)
     assert engine.submit(prompt, prompt_logprobs=1).tokens == right
     assert through_lmcache(engine, prompt, 1024) == right
 

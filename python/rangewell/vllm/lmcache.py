@@ -31,7 +31,7 @@ from rangewell.vllm.identity import kernels_of, model_of
 from rangewell.vllm.lmcache_pages import Copies, HeldPages
 from rangewell.vllm.loading import of_all_ranks
 from rangewell.vllm.origins import Origins
-from rangewell.vllm.settings import Settings
+from rangewell.vllm.settings import Settings, state_beyond_the_prefix
 from rangewell.vllm.watch import watched_weights
 
 _log = init_logger("vllm.rangewell")
@@ -178,6 +178,9 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             model = model_of(self._vllm_config, Settings(model_id=model_id), self._weights)
         except ValueError as error:
             _log.warning(_KEEPS_NOTHING, error)
+            return ""
+        if features := [name for name, used in state_beyond_the_prefix(self._vllm_config).items() if used]:
+            _log.warning(_KEEPS_NOTHING, f"with {features[0]}, a prefix's state depends on what follows it")
             return ""
         # LMCache copies a page without knowing how the layer's kernels have packed it.
         return _digest(model, *((name, kernels_of(self._vllm_config, name)) for name in sorted(kv_caches)))

@@ -46,17 +46,27 @@ def recompute_failed_loads(config: VllmConfig) -> None:
         raise ValueError('Rangewell needs "kv_load_failure_policy": "recompute" in --kv-transfer-config')
 
 
+def state_beyond_the_prefix(config: VllmConfig) -> dict[str, bool]:
+    """The features with which a prefix's state depends on what follows it, and whether each is used."""
+    layers = config.compilation_config.static_forward_context.values()
+    model = config.model_config
+    # vLLM's own layers choose a scaling once, at the start.
+    fixed = rotary.fixed_up_to(model.hf_config)
+    scaling_changes = model.max_model_len > fixed and model.using_transformers_backend()
+    return {
+        f"this model's rotary scaling with --max-model-len above {fixed}": scaling_changes,
+        "attention that is not causal": config.attention_config.use_non_causal
+        or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
+    }
+
+
 def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
     """Stops an engine at its start, if it could later fail requests or share state that it should not."""
     parallel = config.parallel_config
     context_ranks = parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size
-    layers = config.compilation_config.static_forward_context.values()
     kinds = {group.manager for group in groups}
     unknown = sorted(kinds - {FULL, WINDOW, RECURRENT, CHUNKED, RING})
     model, media = config.model_config, config.model_config.multimodal_config
-    # vLLM's own layers choose a scaling once, at the start.
-    fixed = rotary.fixed_up_to(model.hf_config)
-    scaling_changes = model.max_model_len > fixed and model.using_transformers_backend()
     features = {
         "context parallelism": context_ranks > 1,
         # Each rank has a scheduler of its own there, and all must decide alike, which loads and saves don't.
@@ -66,10 +76,8 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
         "speculative decoding with a draft model before vLLM 0.36": not releases.hashes_cover_drafts(config),
         # The pool does not keep the experts that a prefix was routed to, and in 0.32 a hit ends the engine.
         "--enable-return-routed-experts": config.aux_output_config.enabled,
-        f"this model's rotary scaling with --max-model-len above {fixed}": scaling_changes,
+        **state_beyond_the_prefix(config),
         "a model that keeps no state between tokens": not any(group.stored for group in groups),
-        "attention that is not causal": config.attention_config.use_non_causal
-        or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
         f"the state that this model keeps with vLLM's {' and '.join(unknown)}": bool(unknown),
         "state that vLLM can't restore from a prefix": not all(group.reachable for group in groups),
         # MEAN pooling, for one, needs the output of every token, and a hit would end the engine.
