@@ -386,6 +386,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
 - [lmcache-freed-a-request-twice.md](bugs/lmcache-freed-a-request-twice.md): Behind LMCache, a client that left during a load ended the engine
 - [lmcache-paused-server.md](bugs/lmcache-paused-server.md): A paused LMCache server stored pages that had gone to another tenant
+- [lmcache-stored-null-pages.md](bugs/lmcache-stored-null-pages.md): LMCache stored pages that had left a sliding window
 - [stop-token-shown.md](bugs/stop-token-shown.md): An answer of one token showed its stop token
 - [first-request-with-prompt-logprobs.md](bugs/first-request-with-prompt-logprobs.md): A first request with `prompt_logprobs` ended the engine
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start

@@ -9,6 +9,6 @@ The flaw is LMCache's, but it is in a set-up that we document, and could have pu
 
 **Fix.** Our subclass drops the report of the store for a request that ended while its load was under way. The scheduler decides that, since a worker can't know whether its report or the abort came first.
 
-**Test.** `test_a_request_that_ends_near_its_load_is_freed_once_and_after_that_load`, for each order of the three events.
+**Test.** `test_a_request_that_ends_near_its_load_is_freed_once_and_after_that_load`, for each order of the three events. The tester's script ran 1,051 requests without harm.
 
 **Cost.** None.

@@ -8,4 +8,7 @@
 
 **Test.** `test_engines_behind_lmcache_share_nothing_if_their_kernels_pack_pages_differently`, with stand-ins for the layers.
 
+**The same mistake,** read by a tester of the clients, a model: keys were also marked for engines that our connector refuses because a prefix's state depends on later tokens. Those now get no mark
+(`test_nor_does_one_whose_state_depends_on_later_tokens`). The connector's other refusals are about what it can load itself, and were left to LMCache.
+
 **Cost.** Engines with different back ends share nothing, even where LMCache could have converted their pages.

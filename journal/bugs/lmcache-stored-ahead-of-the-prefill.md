@@ -10,6 +10,7 @@ unless the step ends on a block. The same happens to a request with `prompt_logp
 **Fix.** In each step, our subclass limits LMCache's stores to what vLLM will have computed after it, and to [known state](../engines-origins.md). It also gives LMCache a request's whole table of pages at each admission.
 By reading, LMCache would otherwise keep the pages that the request lost when another connector's load failed.
 
-**Test.** `test_lmcache_stores_no_chunk_before_it_is_computed`.
+**Test.** `test_lmcache_stores_no_chunk_before_it_is_computed`. Its first version passed without the fix: the lookup had not answered by the first step, so the request is now made to wait.
+The tester's two scripts, for an expired lock and for `prompt_logprobs`, gave right tokens.
 
 **Cost.** None known.

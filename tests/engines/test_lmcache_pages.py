@@ -1,4 +1,4 @@
-"""The pages of a transfer that LMCache has given up go to no other request while its server may use them."""
+"""LMCache copies only a request's own pages, even for a transfer that it has given up."""
 
 import socket
 import time
@@ -6,9 +6,16 @@ import types
 from collections.abc import Iterator
 
 import pytest
+import torch
 from lmcache.v1.multiprocess.futures import MessagingFuture
+from vllm import SamplingParams
 from vllm.v1.core.block_pool import BlockPool
+from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheGroupSpec, SlidingWindowSpec
+from vllm.v1.request import Request
 
+from rangewell.vllm.lmcache import LMCacheMPConnector
 from rangewell.vllm.lmcache_pages import Copies, HeldPages
 
 
@@ -55,3 +62,26 @@ def test_nor_does_one_that_was_started_again(engine):
     engine.adapter.is_healthy = True
     assert engine.free_after(4) == 4
     assert engine.free_after(1) == 7
+
+
+@pytest.mark.parametrize(("stored", "limit"), [(0, 0), (48, 0), (64, 112)])
+def test_no_store_begins_at_a_page_that_has_left_its_window(monkeypatch, stored, limit):
+    spec = SlidingWindowSpec(
+        block_size=16, num_kv_heads=1, head_size=1, dtype=torch.float32, sliding_window=32
+    )
+    layout = KVCacheConfig(16, [], [KVCacheGroupSpec(["layer"], spec)])
+    cache = KVCacheManager(layout, 1024, 16, 16, enable_caching=False)
+    request = Request("request", [0] * 112, SamplingParams(), None)
+    cache.allocate_slots(request, 96)
+    request.num_computed_tokens = 96
+    cache.allocate_slots(request, 16)
+
+    tracker = types.SimpleNamespace(request_id="request", num_stored_tokens=stored, max_offload_tokens=None)
+    connector, step = object.__new__(LMCacheMPConnector), SchedulerOutput.make_empty()
+    connector._kv_cache_manager, connector.request_trackers = cache, {"request": tracker}
+    connector._origins = types.SimpleNamespace(step=lambda _: {"request": 112})
+    step.num_scheduled_tokens = {"request": 16}
+    monkeypatch.setattr(
+        LMCacheMPConnector.__base__, "build_connector_meta", lambda *_: tracker.max_offload_tokens
+    )
+    assert connector.build_connector_meta(step) == limit

@@ -28,7 +28,7 @@ from vllm.v1.request import Request
 
 from rangewell.lmcache import IDENTITY_MARK, PRIVATE_MARK
 from rangewell.vllm.identity import kernels_of, model_of
-from rangewell.vllm.lmcache_pages import Copies, HeldPages
+from rangewell.vllm.lmcache_pages import Copies, HeldPages, has_pages_from
 from rangewell.vllm.loading import of_all_ranks
 from rangewell.vllm.origins import Origins
 from rangewell.vllm.settings import Settings, state_beyond_the_prefix
@@ -121,7 +121,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         trackers = [self._get_request_tracker(each) for each in scheduler_output.num_scheduled_tokens]
         limits = [tracker.max_offload_tokens for tracker in trackers]
         for tracker, limit in zip(trackers, limits, strict=True):
-            tokens = known.get(tracker.request_id, 0)
+            is_whole = has_pages_from(self._kv_cache_manager, tracker.request_id, tracker.num_stored_tokens)
+            tokens = known.get(tracker.request_id, 0) if is_whole else 0
             tracker.max_offload_tokens = tokens if limit is None else min(tokens, limit)
         metadata = super().build_connector_meta(scheduler_output)
         for tracker, limit in zip(trackers, limits, strict=True):
@@ -159,16 +160,19 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         names = of_all_ranks(self._identity(kv_caches))  # LMCache needs one name for them all.
         if all(names):
             path = self.worker_adapter.model_name.partition(IDENTITY_MARK)[0]
-            mark = IDENTITY_MARK if self._keys_tell_ranks_apart() else f"#{PRIVATE_MARK}"
+            mark = IDENTITY_MARK if self._suits_the_pool() else f"#{PRIVATE_MARK}"
             self.worker_adapter.model_name = path + mark + _digest(*names)
         super().register_kv_caches(kv_caches)
 
-    def _keys_tell_ranks_apart(self) -> bool:
-        """LMCache numbers the ranks of each of its servers from 0. With MLA they all hold the same state."""
+    def _suits_the_pool(self) -> bool:
         ranks = self.worker_adapter.parallel_strategy
-        if ranks.n_servers == 1 or ranks.mla_only:
+        # LMCache numbers the ranks of each of its servers from 0. With MLA they all hold the same state.
+        if ranks.n_servers > 1 and not ranks.mla_only:
+            _log.warning(_KEEPS_NOTHING, "it divides its ranks among servers, which use the same keys")
+        elif self._kv_cache_config.has_mamba_layers:  # That depends on a setting of the server's.
+            _log.warning(_KEEPS_NOTHING, "LMCache may store recurrent state for chunks that have none")
+        else:
             return True
-        _log.warning(_KEEPS_NOTHING, "it divides its ranks among several servers, which use the same keys")
         return False
 
     def _identity(self, kv_caches: dict[str, torch.Tensor]) -> str:

@@ -12,6 +12,8 @@ from collections.abc import Iterable
 from typing import Any
 
 from vllm.v1.core.block_pool import BlockPool
+from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.single_type_kv_cache_manager import MambaManager
 
 _PROBE_INTERVAL = 1.0
 _PROBE_TIMEOUT = 0.01  # The server is on this host.
@@ -72,6 +74,16 @@ class HeldPages:
         blocks.touch([blocks.blocks[page] for page in pages - self._held])
         blocks.free_blocks([blocks.blocks[page] for page in self._held - pages])
         self._held = pages
+
+
+def has_pages_from(cache: KVCacheManager, request_id: str, token: int) -> bool:
+    """False if a sliding window has left that token behind. LMCache would store some other page for it."""
+    for group in cache.coordinator.single_type_managers:
+        pages, block = group.req_to_blocks.get(request_id, ()), token // group.block_size
+        # A recurrent group always has gaps, so such a model stays out of the pool altogether.
+        if not isinstance(group, MambaManager) and block < len(pages) and pages[block].is_null:
+            return False
+    return True
 
 
 def _has_ended(future: Any) -> bool:

@@ -9,6 +9,7 @@ import transformers
 from vllm.v1.request import Request
 
 from engines.harness.support import some_weights
+from rangewell.lmcache import PRIVATE_MARK
 from rangewell.vllm import lmcache, media
 
 
@@ -28,7 +29,7 @@ def name_in_lmcache(monkeypatch) -> Callable[..., str]:
     monkeypatch.setattr(lmcache, "watched_weights", some_weights)
     monkeypatch.setattr(lmcache.LMCacheMPConnector.__base__, "register_kv_caches", lambda *_: None)
 
-    def name(backend: str, isa: str | None = None, non_causal: bool = False) -> str:
+    def name(backend: str, isa: str | None = None, non_causal: bool = False, recurrent: bool = False) -> str:
         layer = types.SimpleNamespace(get_attn_backend=lambda: type(backend, (), {}), isa=isa)
         connector = object.__new__(lmcache.LMCacheMPConnector)
         connector._vllm_config = types.SimpleNamespace(
@@ -37,6 +38,7 @@ def name_in_lmcache(monkeypatch) -> Callable[..., str]:
             attention_config=types.SimpleNamespace(use_non_causal=non_causal),
         )
         connector._kv_transfer_config = types.SimpleNamespace(get_from_extra_config=lambda *_: "")
+        connector._kv_cache_config = types.SimpleNamespace(has_mamba_layers=recurrent)
         ranks = types.SimpleNamespace(n_servers=1)
         connector.worker_adapter = types.SimpleNamespace(model_name="path", parallel_strategy=ranks)
         connector.register_kv_caches({"layer": torch.zeros(1)})
@@ -52,3 +54,8 @@ def test_engines_behind_lmcache_share_nothing_if_their_kernels_pack_pages_differ
 
 def test_nor_does_one_whose_state_depends_on_later_tokens(name_in_lmcache):
     assert name_in_lmcache("Cpu", non_causal=True) == "path" != name_in_lmcache("Cpu")
+
+
+def test_one_with_recurrent_layers_stays_out_of_the_pool(name_in_lmcache):
+    assert PRIVATE_MARK in name_in_lmcache("Cpu", recurrent=True)
+    assert PRIVATE_MARK not in name_in_lmcache("Cpu")
