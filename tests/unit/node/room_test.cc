@@ -109,6 +109,17 @@ TEST_F(RoomTest, CopiesStopWhenTheAllowanceForTheDrivesRecordsIsFull) {
   EXPECT_EQ(evictions(), 0U);
 }
 
+// A known issue, whose wrong behaviour this records. The newer half of memory could be saved.
+TEST_F(RoomTest, CopiesWronglyStopIfNoDriveTakesTheOldestQuarterOfMemory) {
+  Start(4 * kMiB, {64 * kMiB});
+  size_ = 3000;
+  Put(700);
+  size_ = kSize;
+  Put(18);
+  EXPECT_EQ(Copy(), 0);
+  EXPECT_EQ(store_->stats().disk_bytes + evictions(), 0U);
+}
+
 TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
   Start(16 * kMiB, {64 * kMiB});
   Put(200);
