@@ -25,3 +25,7 @@ That stayed a known issue, with an expected failure. A model that has any module
 
 It is not done for the engines' own models, which were searched. By then the tensors are divided among ranks, so engines of different sizes would stop sharing, and the start would read every weight twice. A plug-in's model pays both.
 If it leaves a tensor uninitialised, it may share nothing. Code that changes the weights later still is [the issue that remains](weights-changed-unseen.md).
+
+A tester of the fixes, a model, then kept such a tensor in a dict, and two real engines got one identity. Dicts, lists and tuples are now searched too.
+**Still open:** weights that are read in an unusual way and kept in a closure, a global variable, an array or an object of the plug-in's own (`test_so_is_one_that_it_keeps_anywhere_else`).
+Requiring a `model_id` of every plug-in's model would close that, but would stop engines that work today. It was not tried.

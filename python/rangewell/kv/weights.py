@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
+from torch.utils import _pytree
 
 from rangewell.kv import file_digest, remote_code
 from rangewell.kv.mapped_files import MappedFiles
@@ -144,6 +145,7 @@ def _has_strange_code(model: torch.nn.Module) -> bool:
 
 def _tensors_of(model: torch.nn.Module) -> NamedTensors:
     for prefix, module in model.named_modules():
-        for name, tensor in (vars(module) | module._parameters | module._buffers).items():
-            if isinstance(tensor, torch.Tensor) and not tensor.is_meta:
-                yield f"{prefix}.{name}", tensor
+        # Its parameters, buffers and other attributes, and whatever those hold in dicts, lists and tuples.
+        for path, leaf in _pytree.tree_leaves_with_path(vars(module)):
+            if isinstance(leaf, torch.Tensor) and not leaf.is_meta:
+                yield prefix + _pytree.keystr(path), leaf

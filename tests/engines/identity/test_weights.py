@@ -10,6 +10,7 @@ import safetensors.torch
 import torch
 from torch.multiprocessing.reductions import StorageWeakRef
 
+from known.harm import known_issue, promise
 from rangewell.kv.tensor_digest import NamedTensors
 from rangewell.kv.weights import Weights
 
@@ -196,6 +197,26 @@ def test_so_is_a_file_that_a_model_reads_by_a_road_of_its_own(tmp_path: Path) ->
         (tmp_path / "adapter.bin").write_bytes(adapter)
         names.add(loaded({"a": torch.ones(1)}, Mapping()).name())
     assert len(names) == 2
+
+
+def names_if_kept(keep: Callable[[torch.Tensor], object]) -> set[str]:
+    """Of a plug-in's model that has one of two further tensors, and keeps it in that way."""
+
+    class Steered(Model):
+        def __init__(self, shift: float) -> None:
+            super().__init__()
+            self.kept = keep(torch.tensor([shift]))
+
+    return {loaded({"a": torch.ones(1)}, Steered(shift)).name() for shift in (1.0, 2.0, 1.0)}
+
+
+def test_so_is_a_tensor_that_it_keeps_in_dicts_and_lists() -> None:
+    assert len(names_if_kept(lambda tensor: {"shifts": [tensor]})) == 2
+
+
+@known_issue()
+def test_so_is_one_that_it_keeps_anywhere_else() -> None:
+    promise(len(names_if_kept(lambda tensor: lambda: tensor)) == 2, "two sets of weights have one name")
 
 
 @pytest.mark.parametrize("in_place", [True, False])
