@@ -68,10 +68,10 @@ class ApiServer:
             current-context: test""")
         eventually(lambda: self.call("api/v1/namespaces/default"), despite=(OSError,))
 
-    def call(self, path: str, posted: Manifest | None = None) -> Manifest:
+    def call(self, path: str, posted: Manifest | None = None, method: str | None = None) -> Manifest:
         headers = {"Authorization": "Bearer test", "Content-Type": "application/json"}
         request = urllib.request.Request(
-            f"{self.url}/{path}", posted and json.dumps(posted).encode(), headers
+            f"{self.url}/{path}", posted and json.dumps(posted).encode(), headers, method=method
         )
         with self.opener.open(request, timeout=PATIENCE) as answer:
             return json.load(answer)

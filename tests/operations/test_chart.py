@@ -1,6 +1,8 @@
 """The Helm chart installs, and its containers' commands, moved to loopback, make a working pool."""
 
 import base64
+import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -104,6 +106,36 @@ def test_an_upgrade_keeps_the_keys_and_renews_the_certificate(api: ApiServer, tm
     assert [subprocess.run(verify, input=keys["cert.pem"]).returncode for keys in (before, after)] == [2, 0]
     with pytest.raises(RuntimeError, match="Set it back to 3"):
         api.install("--set=etcd.replicas=5")
+
+
+def test_a_rollback_undoes_no_revocation(api: ApiServer, tmp_path: Path) -> None:
+    path = "api/v1/namespaces/cache/secrets/pool-keys"
+
+    def revoke(name: str) -> bytes:
+        manifest, secret = api.call(path), keys_in(api)["secret"] + f"\nrevoke {name}".encode()
+        manifest["data"]["secret"] = base64.b64encode(secret).decode()
+        api.call(path, manifest, "PUT")
+        return secret
+
+    # The first chart had the Secrets in its manifest.
+    keys = shutil.copytree(CHART, tmp_path / "first") / "templates/keys.yaml"
+    keys.write_text(re.sub(r".*outsideRevisions.*\n", "", keys.read_text()))
+    api.add_host("127.0.0.1")
+    helm("install", "--create-namespace", "pool", tmp_path / "first", kubeconfig=api.kubeconfig)
+    revoke("one")
+    first = keys_in(api)
+    api.install()
+    assert {name for name in first if first[name] != keys_in(api)[name]} == {"cert.pem"}
+
+    secret = revoke("two")
+    api.install("--set=image.tag=next")
+    before = keys_in(api)
+    helm("rollback", "pool", kubeconfig=api.kubeconfig)
+    assert keys_in(api) == before and before["secret"] == secret and before["ca.pem"] == first["ca.pem"]
+
+    api.call(path, method="DELETE")  # As by an upgrade that died while it replaced the Secret.
+    with pytest.raises(RuntimeError, match="pool-keys is gone"):
+        api.install()
 
 
 def test_the_containers_make_a_pool_whose_nodes_drain_themselves(api: ApiServer, host: Host) -> None:

@@ -61,3 +61,16 @@ volumes:
 {{- $units := dict "M" 1e6 "G" 1e9 "T" 1e12 "Mi" 1048576 "Gi" 1073741824 "Ti" 1099511627776 -}}
 {{ mulf (regexFind "[0-9.]+" .) (get $units (regexFind "[MGT]i?" .)) | int64 }}
 {{- end }}
+
+{{/* Takes (list $ weight). The metadata of an object that installs and upgrades write, and rollbacks leave alone.
+A release whose manifest has the object neither deletes it on an upgrade, nor refuses to take it back. */}}
+{{- define "rangewell.outsideRevisions" -}}
+{{- $ := first . -}}
+labels: {app.kubernetes.io/managed-by: Helm}
+annotations:
+  helm.sh/hook: pre-install,pre-upgrade
+  helm.sh/hook-weight: {{ last . | quote }}
+  helm.sh/resource-policy: keep
+  meta.helm.sh/release-name: {{ $.Release.Name | quote }}
+  meta.helm.sh/release-namespace: {{ $.Release.Namespace | quote }}
+{{- end }}

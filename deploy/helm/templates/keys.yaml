@@ -1,4 +1,5 @@
-{{- /* The secret and the authority are made once. Each upgrade issues a new certificate, for the hosts of that day. */}}
+{{- /* The secret and the authority are made once. Each upgrade issues a new certificate, for the hosts of that day.
+Both Secrets are hooks, so that they are in no revision's manifest: a rollback would undo what operators have changed in them. */}}
 {{- if not .Values.existingSecret }}
 
 {{- $addresses := list }}
@@ -22,7 +23,11 @@
 
 {{- $kept := (lookup "v1" "Secret" .Release.Namespace (print .Release.Name "-keys")).data | default dict }}
 {{- $authority := genCAWithKey "Rangewell authority" 3650 (genPrivateKey "ecdsa") }}
-{{- with (lookup "v1" "Secret" .Release.Namespace (print .Release.Name "-authority")).data }}
+{{- $keptAuthority := lookup "v1" "Secret" .Release.Namespace (print .Release.Name "-authority") }}
+{{- with $keptAuthority.data }}
+  {{- if not $kept }}
+    {{- fail (printf "The Secret %s-keys is gone. `helm get hooks` has its last contents. For new keys, delete %s-authority too." $.Release.Name $.Release.Name) }}
+  {{- end }}
   {{- $authority = buildCustomCert (get . "tls.crt") (get . "tls.key") }}
 {{- end }}
 {{- $key := get $kept "key.pem" | b64dec | default (genPrivateKey "ecdsa") }}
@@ -30,19 +35,23 @@ apiVersion: v1
 kind: Secret
 metadata:
   name: {{ .Release.Name }}-keys
+  {{- include "rangewell.outsideRevisions" (list $ 0) | nindent 2 }}
 data:
   secret: {{ get $kept "secret" | default (randBytes 32 | sha256sum | b64enc) }}
   ca.pem: {{ b64enc $authority.Cert }}
   cert.pem: {{ (genSignedCertWithKey "Rangewell server" $addresses $names 365 $authority $key).Cert | b64enc }}
   key.pem: {{ b64enc $key }}
+{{- if not (dig "metadata" "annotations" "helm.sh/hook" "" $keptAuthority) }}
 ---
 # No pod mounts this.
 apiVersion: v1
 kind: Secret
 metadata:
   name: {{ .Release.Name }}-authority
+  {{- include "rangewell.outsideRevisions" (list $ 1) | nindent 2 }}
 type: kubernetes.io/tls
 data:
   tls.crt: {{ b64enc $authority.Cert }}
   tls.key: {{ b64enc $authority.Key }}
+{{- end }}
 {{- end }}
