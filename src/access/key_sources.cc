@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <fstream>
+#include <filesystem>
 
 #include "base/text.h"
 #include "base/time.h"
@@ -40,6 +40,17 @@ std::map<std::string, std::string> ContentsOfFiles(const KeySources& sources) {
   return contents;
 }
 
+// The process may change its folder later.
+KeySources WithAbsolutePaths(KeySources sources) {
+  for (std::string* path : {&sources.token.file, &sources.secrets.file, &sources.tls.authority,
+                            &sources.tls.certificate, &sources.tls.key}) {
+    std::error_code error;
+    const std::filesystem::path absolute = std::filesystem::absolute(*path, error);
+    if (!error) *path = absolute.string();
+  }
+  return sources;
+}
+
 }  // namespace
 
 struct KeyWatcher::Shared {
@@ -51,7 +62,10 @@ struct KeyWatcher::Shared {
 
 void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
                        std::map<std::string, std::string> seen, bool certified, Credentials& credentials) {
-  Status refusal;  // Time alone may end it, so the files are then tried again though they have not changed.
+  // Whether the token or secrets, and the TLS files, could be used. Time alone may mend a failure, so the
+  // files are then tried again though they have not changed.
+  constexpr std::pair kBothUsable(true, true);
+  std::pair usable = kBothUsable;
   std::unique_lock lock(shared->mutex);
   while (!shared->changed.wait_for(lock, kLookEvery, [&] { return shared->stopped; })) {
     shared->reading = true;
@@ -59,7 +73,7 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     std::map<std::string, std::string> contents = ContentsOfFiles(sources);
     std::optional<io::ForkGuard> guard;  // Before the lock, since whoever stops this thread may hold one.
     const bool changed = std::exchange(seen, contents) != contents;
-    if (changed || !refusal.ok()) guard.emplace();
+    if (changed || usable != kBothUsable) guard.emplace();
     lock.lock();
     shared->reading = false;
     if (shared->stopped) return;
@@ -68,12 +82,11 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     Result<Keys> keys =
         LoadKeys({.token = sources.token, .secrets = sources.secrets, .only_user = sources.only_user});
     Result<Keys> tls = LoadKeys({.tls = sources.tls});
-    refusal = {};
     if (tls.ok() && tls->tls) {
       const Status check = tls->tls->CheckOwnCertificate(sources.host);
       // A change of the authorities alone is never held up.
       if (!check.ok() && certified && !tls->tls->HasCertificateOf(*credentials.keys()->tls)) {
-        tls = refusal = check;
+        tls = check;
       } else {
         certified = check.ok();
       }
@@ -83,7 +96,8 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     // A slip on another line must not keep a token valid.
     if (!keys.ok() && next.secrets) next.secrets->AddRevocationsOf(contents[sources.secrets.file]);
     next.tls = tls.ok() ? tls->tls : credentials.keys()->tls;
-    const bool news = changed || refusal.ok();
+    const std::pair before = std::exchange(usable, {keys.ok(), tls.ok()});
+    const bool news = changed || usable != before;
     if (news) credentials.Replace(std::move(next));
     io::FreeOpenSslThreadState();
     // A client is a guest in its process, whose output is not ours to write to.
@@ -126,7 +140,8 @@ Result<Keys> LoadKeys(const KeySources& sources) {
 }
 
 Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
-  std::map<std::string, std::string> seen = ContentsOfFiles(sources);
+  const KeySources watched = WithAbsolutePaths(sources);
+  std::map<std::string, std::string> seen = ContentsOfFiles(watched);
   const io::ForkGuard guard;  // Only now, so that a file which blocks holds up no fork.
   Result<Keys> keys = LoadKeys(sources);
   if (!keys.ok()) return keys.status();
@@ -135,7 +150,7 @@ Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
   watcher.credentials_ = std::make_shared<Credentials>(std::move(*keys));
   if (!seen.empty()) {
     watcher.shared_ = std::make_shared<Shared>();
-    watcher.thread_ = std::thread(Watch, watcher.shared_, sources, std::move(seen), certified,
+    watcher.thread_ = std::thread(Watch, watcher.shared_, watched, std::move(seen), certified,
                                   std::ref(*watcher.credentials_));
   }
   return watcher;

@@ -29,8 +29,8 @@ struct KeySources {
 Result<Keys> LoadKeys(const KeySources& sources);
 
 // If any source is a file, a thread looks at it for as long as this object lasts. A file that cannot be used
-// is complained of, and the keys stay as they were. So is a certificate that peers would refuse, unless they
-// would have refused the one in use too.
+// is complained of and tried again, and the keys stay as they were. So is a certificate that peers would
+// refuse, unless they would have refused the one in use too.
 class KeyWatcher {
  public:
   static Result<KeyWatcher> Start(const KeySources& sources);

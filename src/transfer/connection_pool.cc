@@ -20,7 +20,7 @@ constexpr Duration kTellTimeout = 1s;
 }  // namespace
 
 Connection::Connection(ConnectionPool& pool, std::string node)
-    : node(std::move(node)), dialed(pool.loop_.Now()), pool_(pool) {
+    : node(std::move(node)), dialed(pool.loop_.Now()), pool_(pool), token_(pool.token_.Changes()) {
   if (auto local = pool.local_nodes_ != nullptr ? pool.local_nodes_->Dial(pool.loop_, this->node) : nullptr) {
     transport = std::make_unique<transport::ShmTransport>(*local);
     stream = std::move(local);
@@ -145,9 +145,16 @@ void ConnectionPool::ServeWaiting() {
   std::exchange(first.got_, nullptr)(std::move(connection));
 }
 
+bool ConnectionPool::IsOutdated(const Connection& connection) {
+  return connection.token_ != token_.Changes() ||
+         (local_nodes_ != nullptr && !connection.transport->maps_memory() &&
+          local_nodes_->MayShareAgain(loop_, connection.dialed));
+}
+
 std::unique_ptr<Connection> ConnectionPool::Take(const std::string& node) {
   auto found = idle_.find(node);
-  if (found == idle_.end() || found->second.empty()) return TakeNew(node);
+  if (found == idle_.end() || found->second.empty() || IsOutdated(*found->second.back().connection))
+    return TakeNew(node);
   auto connection = std::move(found->second.back().connection);
   found->second.pop_back();
   --idle_count_;

@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "access/credentials.h"
+#include "access/token_watch.h"
 #include "io/loop.h"
 #include "transport/shm/local_nodes.h"
 #include "transport/transport.h"
@@ -47,7 +47,10 @@ class Connection {
   bool reused = false;  // If so it may have gone stale while idle, and a failure says little about the node.
 
  private:
+  friend class ConnectionPool;
+
   ConnectionPool& pool_;
+  const uint64_t token_;  // As its pool counts them.
   bool opening_ = true;
   Duration held_up_{};
 };
@@ -99,7 +102,7 @@ class ConnectionPool {
   // Whether a transfer to `node` should Wait, instead of calling Take.
   bool MustWait(const std::string& node) const;
 
-  // The most recently used idle connection to `node`, or a new one.
+  // The most recently used idle connection to `node`, unless that is outdated, or a new one.
   std::unique_ptr<Connection> Take(const std::string& node);
 
   // Also closes the idle ones to `node`, for when one of them has turned out to be stale.
@@ -127,6 +130,8 @@ class ConnectionPool {
   using Lines = std::map<std::string, Line>;
 
   bool HasIdle(const std::string& node) const;
+  // Whether it has an earlier token, or a new one might share memory where it does not.
+  bool IsOutdated(const Connection& connection);
   void LineChanged(Lines::iterator line);
   void ServeWaiting();
   void FlushIdle();
@@ -135,6 +140,7 @@ class ConnectionPool {
 
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
+  access::TokenWatch token_{credentials_};
   size_t max_idle_;
   transport::LocalNodes* local_nodes_;
   Lines lines_;

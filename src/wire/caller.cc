@@ -10,12 +10,22 @@ constexpr Duration kRedialAfter = 1500ms;
 
 }  // namespace
 
-void Caller::Call(Message& call, Duration timeout, Done done) {
-  if (!channel_) {
-    channel_ = std::make_unique<Channel>(
-        loop_, Dial(loop_, credentials_, address_), [this](Message& answer) { Answered(answer); },
-        [this](const std::string& why) { HangUp(why); });
+void Caller::Open() {
+  const uint64_t token = token_.Changes();
+  if (channel_ && token != token_of_channel_) {
+    retired_ = std::move(channel_);
+    last_retired_id_ = last_id_;
   }
+  if (retired_ && (waiting_.empty() || waiting_.begin()->first > last_retired_id_)) retired_.reset();
+  if (channel_) return;
+  token_of_channel_ = token;
+  channel_ = std::make_unique<Channel>(
+      loop_, Dial(loop_, credentials_, address_), [this](Message& answer) { Answered(answer); },
+      [this, token](const std::string& why) { token == token_of_channel_ ? HangUp(why) : retired_.reset(); });
+}
+
+void Caller::Call(Message& call, Duration timeout, Done done) {
+  Open();
   uint64_t id = ++last_id_;
   call.set_id(id);
   channel_->Send(call);
@@ -48,8 +58,11 @@ void Caller::TimedOut(uint64_t id) {
 
 void Caller::HangUp(const std::string& why) {
   last_error_ = why;
-  denied_ = channel_ && channel_->stream().denied();
+  // A call on the retired channel may have been carried out.
+  const bool any_retired = !waiting_.empty() && waiting_.begin()->first <= last_retired_id_;
+  denied_ = channel_ && channel_->stream().denied() && !any_retired;
   channel_.reset();
+  retired_.reset();
   auto alive = lifetime_.Watch();
   auto failed = std::exchange(waiting_, {});
   for (auto& [id, waiting] : failed) {

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "access/credentials.h"
+#include "access/token_watch.h"
 #include "wire/channel.h"
 
 namespace rangewell::wire {
@@ -44,6 +44,7 @@ class Caller {
     std::unique_ptr<io::Timer> timer;
   };
 
+  void Open();
   void Answered(Message& answer);
   void TimedOut(uint64_t id);
 
@@ -51,7 +52,12 @@ class Caller {
   access::CredentialsPtr credentials_;
   std::string address_;
   std::function<void(Message&)> on_news_;
+  access::TokenWatch token_{credentials_};
   std::unique_ptr<Channel> channel_;
+  uint64_t token_of_channel_ = 0;
+  // The channel of an earlier token, until the calls that were sent on it have ended.
+  std::unique_ptr<Channel> retired_;
+  uint64_t last_retired_id_ = 0;
   std::map<uint64_t, Waiting> waiting_;
   uint64_t last_id_ = 0;
   Time silent_since_ = kNever;

@@ -72,6 +72,11 @@ void LocalNodes::RetireAll() {
 
 void LocalNodes::MappingFailed() { failed_at_ = loop_.Now(); }
 
+bool LocalNodes::MayShareAgain(io::Loop& loop, Time dialed) const {
+  const Time retry_at = failed_at_.load() + kRetryMappingAfter;
+  return dialed < retry_at && loop.Now() >= retry_at;
+}
+
 std::shared_ptr<MappedSlabs> LocalNodes::SlabsOf(const std::string& node) {
   std::lock_guard lock(mutex_);
   std::shared_ptr<MappedSlabs>& slabs = slabs_[node];

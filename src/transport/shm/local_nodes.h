@@ -29,6 +29,8 @@ class LocalNodes {
 
   // For streams. If the system refuses a mapping, new connections use TCP for a while.
   void MappingFailed();
+  // Whether a connection was dialed during such a while, and that has ended.
+  bool MayShareAgain(io::Loop& loop, Time dialed) const;
   std::atomic<uint64_t> bytes_received = 0;
   std::atomic<uint64_t> bytes_sent = 0;
 

@@ -153,6 +153,26 @@ with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
     assert run_python(code, cluster.address) == "True 0\n"
 
 
+def test_a_busy_client_shares_memory_again_after_a_refused_mapping(start_pool):
+    if "LD_PRELOAD" in os.environ:
+        pytest.skip("a sanitizer needs the address space")
+    cluster = start_pool(nodes=1, replicas=1, metas=1, memory="4GiB")
+    code = """
+import re, resource, sys, time, rangewell
+with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
+    pool.put("k", b"x" * 1_000_000, 60)
+    size = int(re.search(r"VmSize:\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+    resource.setrlimit(resource.RLIMIT_AS, (size + (200 << 20), resource.RLIM_INFINITY))
+    reads = 0
+    while reads < 100 and pool.read("k", timeout=60) and not pool.counters()["shared_bytes_received"]:
+        resource.setrlimit(resource.RLIMIT_AS, (resource.RLIM_INFINITY,) * 2)
+        reads += 1
+        time.sleep(0.5)
+    print(0 < reads < 100)
+"""
+    assert run_python(code, cluster.address) == "True\n"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
 def test_a_client_may_be_another_user(start_pool):
     cluster = start_pool(nodes=1, replicas=1, metas=1, insecure=True)
