@@ -392,6 +392,16 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start
 - [zone-shed-last-copies.md](bugs/zone-shed-last-copies.md): When a zone died, healthy nodes shed last copies
 - [drain-evicted-the-newest.md](bugs/drain-evicted-the-newest.md): A drain made the newest objects the first to be evicted
+- [rollback-undid-revocations.md](bugs/rollback-undid-revocations.md): `helm rollback` undid a revocation
+- [read-of-a-replaced-key-hung.md](bugs/read-of-a-replaced-key-hung.md): A whole read of a replaced key hung while no owner could answer
+- [client-forgot-meta-servers.md](bugs/client-forgot-meta-servers.md): A client forgot the meta servers that restarted
+- [key-files-not-followed.md](bugs/key-files-not-followed.md): A client did not follow its token file
+- [quota-calls-not-forwarded.md](bugs/quota-calls-not-forwarded.md): Quota calls and touches did not get round an unreachable meta server
+- [one-bad-certificate.md](bugs/one-bad-certificate.md): One server's expired certificate denied a share of all keys
+- [repeated-key-won-twice.md](bugs/repeated-key-won-twice.md): Two repeats of a key in `put_many` could both be true
+- [denied-after-taking-effect.md](bugs/denied-after-taking-effect.md): A change could end as denied after it had taken effect
+- [waiting-behind-a-paused-node.md](bugs/waiting-behind-a-paused-node.md): Reads and views waited out their timeouts behind a paused node
+- [sockets-for-good.md](bugs/sockets-for-good.md): After one refused mapping, a busy client never shared memory again
 - [down-stopped-another-pool.md](bugs/down-stopped-another-pool.md): `rangewell down` stopped the nodes of another pool
 - [attributes-emptied-a-pool.md](bugs/attributes-emptied-a-pool.md): One tenant's attributes emptied a pool
 - [drain-counted-a-node-just-cut-off.md](bugs/drain-counted-a-node-just-cut-off.md): A drain counted on a node that had just been cut off

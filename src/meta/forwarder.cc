@@ -20,6 +20,11 @@ wire::Message CopyOf(const wire::Message& call) {
   copy.set_for_pool(call.for_pool());
   for (const wire::Lookup::Key& wanted : call.lookup().keys())
     copy.mutable_lookup()->add_keys()->set_key(wanted.key());
+  for (const wire::Touch::Key& touched : call.touch().keys()) {
+    wire::Touch::Key& key = *copy.mutable_touch()->add_keys();
+    key.set_key(touched.key());
+    key.set_followers(touched.followers());
+  }
   if (call.has_place()) {
     wire::Place& place = *copy.mutable_place();
     place.set_key(call.place().key());

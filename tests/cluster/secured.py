@@ -9,7 +9,8 @@ import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from local_pool import PATIENCE, LocalPool, run_program
+import rangewell
+from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually, run_program
 
 
 def output_of(*arguments: object, **options) -> str:
@@ -37,6 +38,24 @@ def await_reloaded(path: Path) -> None:
         for _ in range(3):
             assert select.select([events], [], [], PATIENCE)[0]
             events.read(4096)
+
+
+def spoil_certificate(cluster: LocalPool, name: str) -> rangewell.Pool:
+    """Gives one server an authority of its own, and returns a client that alone does not trust it."""
+    own, authorities = cluster.directory / "own", cluster.directory / "ca.pem"
+    output_of("certs", own, "127.0.0.1")
+    (own / "trusted.pem").write_text(authorities.read_text())
+    replace(authorities, authorities.read_text(), (own / "ca.pem").read_text())
+    eventually(lambda: all("new ones are in use" in log for log in logs(cluster).values()))
+    cluster.kill(name)
+    moved = {str(cluster.directory / file): str(own / file) for file in ("cert.pem", "key.pem")}
+    cluster.processes[name]["argv"] = [moved.get(word, word) for word in cluster.processes[name]["argv"]]
+    cluster.restart(name)
+    cluster.await_page(name, "/readyz")
+    cluster.await_ready()
+    with cluster.connect() as pool:
+        eventually(lambda: all(meta["shards"] for meta in pool.status()["metas"]), despite=TRANSIENT)
+    return rangewell.connect(cluster.address, tls_ca_file=own / "trusted.pem", timeout=PATIENCE)
 
 
 def logs(cluster: LocalPool) -> dict[str, str]:

@@ -39,6 +39,24 @@ FOR_THE_CHECKER = [DOUBLE_SHED, LOST_OBJECT, NEEDLESS_REPAIR]
 
 BUGS = [
     Bug(
+        "a repeated key is put again once the first has gone",
+        "src/client/operations/put/put_many_operation.cc",
+        "won_keys_.contains(object.key)",
+        "false",
+    ),
+    Bug(
+        "a change that may have taken effect ends as denied",
+        "src/client/operations/change_operation.cc",
+        "in_doubt() ? Code::kUnavailable : Code::kDenied",
+        "Code::kDenied",
+    ),
+    Bug(
+        "a standby that is behind makes a miss of a newer version",
+        "src/client/operations/object_reader.cc",
+        "certain_ || (fresh_ && (*placement)->latest)",
+        "fresh_",
+    ),
+    Bug(
         "an early acknowledgement, before the replicas are published",
         "src/meta/index/puts.cc",
         "entry->phase = Entry::kCommitting;",

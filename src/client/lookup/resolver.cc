@@ -82,6 +82,7 @@ void Resolver::StartRound(Entry& entry) {
   search.asked = loop_.Now();
   search.unanswered = 0;
   search.no_ledger = false;
+  search.owners_denial = {};
 
   if (router_.given_two_pools()) return Settle(entry, Status(Code::kUnavailable, router_.TwoPoolsMessage()));
   auto [owner, standby, former_standby] = router_.RouteFor(key);
@@ -147,7 +148,10 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
     case wire::UNAVAILABLE:
       return Unavailable(entry, answer.reason());
     case wire::DENIED:
-      return Settle(entry, Status(Code::kDenied, answer.reason()));
+      if (!server.denied()) return Settle(entry, Status(Code::kDenied, answer.reason()));
+      // The fault may lie with this one server's certificate or secrets.
+      if (&server == search.owner) search.owners_denial = {Code::kDenied, answer.reason()};
+      break;
     default:
       break;
   }
@@ -159,6 +163,7 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
     search.standby = std::exchange(search.former_standby, nullptr);
   AskStandby(entry);
   if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.
+  if (!search.owners_denial.ok()) return Settle(entry, Status(search.owners_denial));
   if (!search.no_ledger) {
     router_.Refresh();
     return RetryLater(entry, answer.reason());

@@ -66,6 +66,7 @@ class Resolver {
     wire::Caller* standby = nullptr;  // Each of these two, until it is asked.
     wire::Caller* former_standby = nullptr;
     bool no_ledger = false;
+    Status owners_denial;
     Time unavailable_since = kNever;
     Backoff backoff;
     std::unique_ptr<io::Timer> timer;

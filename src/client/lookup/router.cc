@@ -18,6 +18,7 @@ constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kKeepInTouchEvery = 50s;  // A server closes a connection that is idle for 120 s.
 constexpr Duration kMinTimeBetweenFetches = 50ms;
 constexpr Duration kCheckSeedsEvery = 1s;
+constexpr size_t kMaxFormerMembers = 16;
 // A server that has been silent this long would have been replaced if it had failed, unless the ledger is
 // away.
 constexpr Duration kForwardAfter = 2 * kTakeoverWait;
@@ -60,8 +61,9 @@ wire::Caller& Router::CallerFor(const std::string& address) {
 wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
   const Time now = loop_.Now();
   const bool unreachable = server.silent_since() < now - kForwardAfter && !server.denied();
-  if (!unreachable || !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() ||
-                        call.has_list() || call.has_clear_shard()))
+  if (!unreachable ||
+      !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() || call.has_list() ||
+        call.has_clear_shard() || call.has_quota_call() || call.has_touch()))
     return server;
   uint64_t target = 0;
   std::vector<wire::Caller*> others;
@@ -290,12 +292,25 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
   }
 }
 
-std::vector<std::string> Router::KnownServers() const {
+// A server that restarts leaves the map, and only a member could say that it is back.
+std::vector<std::string> Router::KnownServers() {
   std::vector<std::string> servers = seeds_;
+  const auto add = [&](const std::string& address) {
+    if (std::ranges::count(servers, address) == 0) servers.push_back(address);
+  };
+  bool any_answers = false;
   for (const wire::Member& member : map_.members()) {
-    if (std::count(seeds_.begin(), seeds_.end(), member.address()) == 0) servers.push_back(member.address());
+    add(member.address());
+    any_answers |= CallerFor(member.address()).silent_since() > loop_.Now() - kCallTimeout;
   }
+  if (!any_answers) std::ranges::for_each(former_members_, add);
   return servers;
+}
+
+void Router::NoteFormerMember(const std::string& address) {
+  std::erase(former_members_, address);
+  former_members_.push_front(address);
+  if (former_members_.size() > kMaxFormerMembers) former_members_.pop_back();
 }
 
 void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done) {
@@ -385,11 +400,13 @@ void Router::Adopt(wire::Message& message) {
     routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard)),
                        caller(wire::FormerStandbyOf(map_, shard))});
   }
-  // Calls to a server that has been expelled would wait out their timeouts.
+  if (!SamePool(before, map_)) former_members_.clear();
   for (const wire::Member& member : before.members()) {
+    if (std::ranges::count(map_.members(), member.address(), &wire::Member::address) > 0) continue;
+    if (SamePool(before, map_)) NoteFormerMember(member.address());
+    // Calls to a server that has been expelled would wait out their timeouts.
     wire::Caller& server = CallerFor(member.address());
-    if (server.silent_since() != kNever && std::ranges::count(map_.stopped(), member.id()) == 0 &&
-        std::ranges::count(map_.members(), member.address(), &wire::Member::address) == 0)
+    if (server.silent_since() != kNever && std::ranges::count(map_.stopped(), member.id()) == 0)
       server.HangUp("it does not answer, and has been replaced");
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -73,7 +74,8 @@ class Router {
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
   void CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message& call, wire::Caller::Done done);
   void WatchOwner(const std::shared_ptr<Commit>& commit);
-  std::vector<std::string> KnownServers() const;
+  std::vector<std::string> KnownServers();
+  void NoteFormerMember(const std::string& address);
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   void ChangePool(wire::Message& other, io::Callback done);
   void CheckSeeds();
@@ -93,9 +95,10 @@ class Router {
   std::unique_ptr<io::Timer> seed_timer_;
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;
-  bool proven_ = false;        // See wire::Message.
-  uint64_t stranger_ = 0;      // A pool that has been seen to live beside the client's.
-  std::vector<Route> routes_;  // By shard.
+  std::deque<std::string> former_members_;  // The latest to have left the map, which may come back.
+  bool proven_ = false;                     // See wire::Message.
+  uint64_t stranger_ = 0;                   // A pool that has been seen to live beside the client's.
+  std::vector<Route> routes_;               // By shard.
   Time adopted_at_ = kLongAgo;
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;

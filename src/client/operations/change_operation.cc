@@ -39,7 +39,7 @@ void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback a
     case wire::INVALID:
       return End({in_doubt() ? Code::kUnavailable : Code::kInvalid, response.reason()});
     case wire::DENIED:
-      return End({Code::kDenied, response.reason()});
+      return End({in_doubt() ? Code::kUnavailable : Code::kDenied, response.reason()});
     case wire::CORRUPT:
       return End({in_doubt() ? Code::kUnavailable : Code::kCorrupt, response.reason()});
     default:

@@ -37,14 +37,16 @@ void ObjectReader::Start(std::vector<Resolver::Request>& lookups) {
   // A read of no bytes asks no node, so only a fresh lookup can tell it that the object is gone.
   bool empty = object_.plan.pieces().empty();
   PlacementPtr cached = empty ? nullptr : context_.resolver.Cached(object_.key, options_.began);
-  if (!cached || !Unsuitable(*cached).ok()) return lookups.push_back(LookupRequest(empty || cached));
+  if (!cached || !Unsuitable(*cached).ok() || (options_.fail_fast && cached->holders_down))
+    return lookups.push_back(LookupRequest(empty || cached));
   placement_ = std::move(cached);
   Begin();
 }
 
-Resolver::Request ObjectReader::LookupRequest(bool fresh) {
+Resolver::Request ObjectReader::LookupRequest(bool fresh, bool certain) {
   resolving_ = true;
   fresh_ = fresh;
+  certain_ = certain || (object_.plan.pieces().empty() && !options_.accept_expired);
   return {object_.key,
           options_.began,
           options_.deadline,
@@ -52,7 +54,7 @@ Resolver::Request ObjectReader::LookupRequest(bool fresh) {
           &loop_,
           lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); }),
           options_.fail_fast,
-          /*certain=*/object_.plan.pieces().empty() && !options_.accept_expired};
+          certain_};
 }
 
 void ObjectReader::LookUpAgainAfter(Duration pause) {
@@ -94,9 +96,10 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   if (options_.fail_fast && (*placement)->holders_down) return Stop(HoldersDown());
   if ((*placement)->holders_down) options_.on_stranded();
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
-    // The answer may be older than the read, and about a version that has since been replaced.
-    if (!fresh_) return LookUpAgainAfter(0s);
-    return (*placement)->latest ? Stop(std::move(unsuitable)) : LookUpAgainAfter(backoff_.Next(loop_));
+    // The answer may be older than the read, or from a server that is behind, and so about a version that has
+    // since been replaced.
+    if (certain_ || (fresh_ && (*placement)->latest)) return Stop(std::move(unsuitable));
+    return context_.resolver.Resolve({LookupRequest(/*fresh=*/true, /*certain=*/true)});
   }
   const bool same_version = placement_ && (*placement)->version == placement_->version;
   placement_ = std::move(*placement);
@@ -147,6 +150,10 @@ Duration ObjectReader::Silence() const {
   for (const Source& source : placement_->sources)
     least = std::min(least, context_.dispatcher.Silence(source.address, loop_.Now()));
   return least;
+}
+
+void ObjectReader::LookForOtherSources() {
+  if (download_ && !download_->stopping()) OnStalled();
 }
 
 transfer::FetchThread* ObjectReader::SpareThread() {

@@ -38,10 +38,12 @@ class ObjectReader final : transfer::Download::Observer {
   const Plan& plan() const { return object_.plan; }
   // For how long every node that it could ask has been silent to this client.
   Duration Silence() const;
+  // For when that is long. A read that waits for its turn at such a node is not told that it has stalled.
+  void LookForOtherSources();
 
  private:
   io::Timer& timer();  // Most reads need none.
-  Resolver::Request LookupRequest(bool fresh);
+  Resolver::Request LookupRequest(bool fresh, bool certain = false);
   void LookUpAgainAfter(Duration pause);
   bool AwaitsPut(const Status& miss) const;
   void Resolved(Result<PlacementPtr> placement);
@@ -78,7 +80,8 @@ class ObjectReader final : transfer::Download::Observer {
 
   PlacementPtr placement_;
   bool resolving_ = false;
-  bool fresh_ = false;  // The latest lookup was sent after the read began.
+  bool fresh_ = false;    // The latest lookup was sent after the read began.
+  bool certain_ = false;  // The same lookup was `certain`, as in Resolver::Request.
   // Of `placement_`'s version, unless it has been stopped because that changed.
   std::optional<transfer::Download> download_;
   SourceFailures failures_;

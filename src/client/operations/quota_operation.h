@@ -20,6 +20,8 @@ class QuotaOperation final : public ChangeOperation {
  private:
   static constexpr uint64_t kNoRevision = UINT64_MAX;
 
+  bool in_doubt() const override { return may_have_set_; }
+
   void Begin() override {
     wire::Message call;
     *call.mutable_quota_call() = wanted_;
@@ -27,6 +29,7 @@ class QuotaOperation final : public ChangeOperation {
   }
 
   void Answered(const wire::Response& response) {
+    may_have_set_ |= wanted_.follows() != kNoRevision && response.answer() == wire::RETRY;
     if (response.answer() != wire::OK) return RetryOrFail(response, [this] { Begin(); });
     if (wanted_.set() && (wanted_.follows() == kNoRevision || response.quota() != wanted_.bytes())) {
       wanted_.set_follows(response.quotas_revision());
@@ -38,6 +41,7 @@ class QuotaOperation final : public ChangeOperation {
 
   wire::QuotaCall wanted_;
   const std::shared_ptr<uint64_t> quota_;
+  bool may_have_set_ = false;
 };
 
 }  // namespace rangewell::client

@@ -71,14 +71,18 @@ void ReadOperation::Fail(const Status& why) {
   for (auto& reader : readers_) reader->Stop(why);
 }
 
-// A silent node counts as down only after seconds, and a read that waits for its turn there makes no lookup.
+// A silent node counts as down only after seconds.
 Time ReadOperation::CheckProgress() {
   const Duration patience = std::min(kStrandedAfter, (call_->deadline() - ticket_.issued) / 2);
   Duration longest{};
-  for (const auto& reader : readers_) longest = std::max(longest, reader->Silence());
+  for (auto& reader : readers_) {
+    const Duration silence = reader->Silence();
+    if (silence >= patience) reader->LookForOtherSources();
+    longest = std::max(longest, silence);
+  }
   if (longest < patience) return loop().Now() + std::max(patience - longest, patience / 4);
   Withdraw();
-  return kNever;
+  return loop().Now() + kStrandedAfter;
 }
 
 void ReadOperation::Withdraw() {

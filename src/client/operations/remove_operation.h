@@ -13,6 +13,8 @@ class RemoveOperation final : public ChangeOperation {
       : ChangeOperation(context, std::move(key), std::move(call)) {}
 
  private:
+  bool in_doubt() const override { return may_have_removed_; }
+
   void Begin() override {
     wire::Message call;
     call.mutable_remove()->set_key(key_);
@@ -30,6 +32,7 @@ class RemoveOperation final : public ChangeOperation {
       return Begin();
     }
     if (response.answer() != wire::OK && response.answer() != wire::MISS) {
+      may_have_removed_ |= version_ && response.answer() == wire::RETRY;
       return RetryOrFail(response, [this] { Begin(); });
     }
     context_.resolver.cache().Forget(key_);
@@ -38,6 +41,7 @@ class RemoveOperation final : public ChangeOperation {
 
   std::optional<Version> version_;
   Stamp found_at_;
+  bool may_have_removed_ = false;
 };
 
 }  // namespace rangewell::client

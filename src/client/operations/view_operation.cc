@@ -51,9 +51,9 @@ void ViewOperation::Start() {
   cached ? Resolved(std::move(cached), /*fresh=*/false) : Resolve();
 }
 
-void ViewOperation::Resolve() {
-  auto done = lifetime_.Guard([this](Result<PlacementPtr> placement) {
-    placement.ok() ? Resolved(std::move(*placement), /*fresh=*/true) : End(placement.status());
+void ViewOperation::Resolve(bool certain) {
+  auto done = lifetime_.Guard([this, certain](Result<PlacementPtr> placement) {
+    placement.ok() ? Resolved(std::move(*placement), /*fresh=*/true, certain) : End(placement.status());
   });
   context_.resolver.Resolve({{.key = key_,
                               .began = began_,
@@ -61,10 +61,11 @@ void ViewOperation::Resolve() {
                               .fresh = true,
                               .reply_on = &loop(),
                               .done = std::move(done),
-                              .fail_fast = options_.fail_fast}});
+                              .fail_fast = options_.fail_fast,
+                              .certain = certain}});
 }
 
-void ViewOperation::Resolved(PlacementPtr placement, bool fresh) {
+void ViewOperation::Resolved(PlacementPtr placement, bool fresh, bool certain) {
   Status unsuitable;
   if (options_.version && placement->version != *options_.version) {
     unsuitable = {Code::kMiss, "the version asked for has been replaced"};
@@ -75,9 +76,8 @@ void ViewOperation::Resolved(PlacementPtr placement, bool fresh) {
   }
   if (!unsuitable.ok()) {
     if (!fresh) return Resolve();
-    if (placement->latest) return End(std::move(unsuitable));
-    pause_ = loop().NewTimer();  // A standby may be behind.
-    return pause_->Set(loop().Now() + backoff_.Next(loop()), [this] { Resolve(); });
+    // A standby may be behind.
+    return certain || placement->latest ? End(std::move(unsuitable)) : Resolve(/*certain=*/true);
   }
   placement_ = std::move(placement);
   fresh_ = fresh;
@@ -114,6 +114,10 @@ void ViewOperation::Fetched(const std::string& node, Result<View> view) {
     return Finish(*call_, std::move(view));
   }
   failure_ = view.status();
+  if (fetch_->node_was_silent()) {
+    context_.resolver.cache().Strike(key_, placement_->version, node);
+    return End(failure_);
+  }
   if (failure_.code() == Code::kCorrupt) {
     context_.tallies.Add(&Counters::failed_checks);
     io_thread().connections().Tell(node, wire::RecheckMessage(placement_->version, fetch_->failed_part()));

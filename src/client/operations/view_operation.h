@@ -1,7 +1,6 @@
 // Opens a view: resolve the key, and ask each holder on this host in turn.
 #pragma once
 
-#include "client/runtime/backoff.h"
 #include "client/runtime/context.h"
 
 namespace rangewell::client {
@@ -18,8 +17,8 @@ class ViewOperation final : public Operation {
   void End(Status status) override { Finish(*call_, std::move(status)); }
 
  private:
-  void Resolve();
-  void Resolved(PlacementPtr placement, bool fresh);
+  void Resolve(bool certain = false);  // As in Resolver::Request.
+  void Resolved(PlacementPtr placement, bool fresh, bool certain = false);
   void AskNextHolder();
   void Fetched(const std::string& node, Result<View> view);
 
@@ -35,8 +34,6 @@ class ViewOperation final : public Operation {
   size_t next_source_ = 0;
   Status failure_;  // Of the last holder that was asked.
   std::unique_ptr<transfer::ViewFetch> fetch_;
-  Backoff backoff_;
-  std::unique_ptr<io::Timer> pause_;
   Lifetime lifetime_;
 };
 

@@ -1,9 +1,11 @@
 #include "transfer/jobs/view_fetch.h"
 
+#include "base/limits.h"
+
 namespace rangewell::transfer {
 namespace {
 
-FetchRequest RequestFor(const ViewRequest& request, std::vector<Piece>& pieces, View& view) {
+FetchRequest RequestFor(io::Loop& loop, const ViewRequest& request, std::vector<Piece>& pieces, View& view) {
   pieces.reserve(request.extents.size());
   for (const Extent& extent : request.extents) pieces.push_back({extent.offset, extent.length});
   return {.node = request.node,
@@ -13,7 +15,12 @@ FetchRequest RequestFor(const ViewRequest& request, std::vector<Piece>& pieces, 
           .deadline = request.deadline,
           .accept_expired = request.accept_expired,
           .view = &view,
-          .viewer = request.viewer};
+          .viewer = request.viewer,
+          .check_at = loop.Now() + kSilenceLimit,
+          .on_late = [&loop](const Progress& progress) {
+            const Time limit = progress.last_byte + kSilenceLimit;
+            return Decision{.abort = loop.Now() >= limit, .check_at = limit};
+          }};
 }
 
 }  // namespace
@@ -22,7 +29,7 @@ ViewFetch::ViewFetch(ConnectionPool& pool, const ViewRequest& request, Done done
     : loop_(pool.loop()),
       deadline_(request.deadline),
       view_{.version = request.version},
-      fetch_(pool, RequestFor(request, pieces_, view_),
+      fetch_(pool, RequestFor(loop_, request, pieces_, view_),
              [this, done = std::move(done)](const FetchResult& result) { done(ResultOf(result)); }) {}
 
 Result<View> ViewFetch::ResultOf(const FetchResult& result) {
@@ -45,6 +52,9 @@ Result<View> ViewFetch::ResultOf(const FetchResult& result) {
                     "views hold too much of the node's memory: release some, or read the object instead");
     case FetchResult::kDenied:
       return Status(Code::kDenied, result.error);
+    case FetchResult::kOverdue:
+      node_was_silent_ = true;
+      return Status(Code::kUnavailable, "the node on this host does not answer: read the object instead");
     case FetchResult::kBroken:
       return Status(Code::kUnavailable, result.error);
     default:

@@ -19,7 +19,8 @@ struct ViewRequest {
 };
 
 // The node keeps the pages unchanged until Release, or until this is destroyed, which closes the connection.
-// It has no timer: its owner destroys it at the deadline.
+// It gives up on a node that is silent for long enough to count as down. Its owner destroys it at the
+// deadline.
 class ViewFetch {
  public:
   // Is given a view without a pin, or else kMiss if the node lacks the version, kCorrupt if a part failed its
@@ -33,6 +34,7 @@ class ViewFetch {
   void Release() { fetch_.EndView(); }
 
   size_t failed_part() const { return failed_part_; }
+  bool node_was_silent() const { return node_was_silent_; }
 
  private:
   Result<View> ResultOf(const FetchResult& result);
@@ -42,6 +44,7 @@ class ViewFetch {
   std::vector<Piece> pieces_;
   View view_;
   size_t failed_part_ = 0;
+  bool node_was_silent_ = false;
   Fetch fetch_;
 };
 

@@ -49,6 +49,9 @@ bool PutManyOperation::HasRoomFor(const Item& item) const {
 
 void PutManyOperation::StartPut(size_t index) {
   const auto& [object, size] = items_[index];
+  // The winner may have been evicted, removed or expired by now.
+  if (won_keys_.contains(object.key))
+    return call_->Update([&](Outcomes& outcomes) { outcomes[index] = false; });
   running_keys_.insert(object.key);
   running_weight_ += WeightOf(items_[index]);
   call_->Update([&](Outcomes& outcomes) { outcomes[index] = timed_out_; });
@@ -77,6 +80,7 @@ void PutManyOperation::PutEnded(size_t index, uint64_t window, Result<bool> outc
     if (!pool_is_busy_) refused_.insert(index);
     window_ = pool_is_busy_ ? kMaxWindow : std::min(window_, window / 4);
   }
+  if (outcome.ok()) won_keys_.insert(items_[index].object.key);
   call_->Update([&](Outcomes& outcomes) { outcomes[index] = std::move(outcome); });
   running_keys_.erase(items_[index].object.key);
   running_weight_ -= weight;

@@ -42,6 +42,7 @@ class PutManyOperation final : public Operation {
   size_t next_ = 0;
   std::set<size_t> refused_;  // To be tried again, before the rest.
   absl::flat_hash_set<std::string_view> running_keys_;
+  absl::flat_hash_set<std::string_view> won_keys_;  // An earlier item has stored them, or found them stored.
   uint64_t running_weight_ = 0;
   uint64_t window_ = 0;        // The most that the running puts may weigh, unless there is only one.
   bool pool_is_busy_ = false;  // It has refused a put that ran alone.

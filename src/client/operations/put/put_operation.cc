@@ -165,8 +165,7 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, const wire::Re
   retries_.UploadFailed(replica->upload->node(), response);
   replicas_.erase(replica);
   const bool no_room = answer == wire::BUSY && retries_.SoughtRoomEnough(replica_count_, loop().Now());
-  if (answer == wire::DENIED || (no_room && !making_good()))
-    return RetryOrFail(retries_.LastFailure(), nullptr);
+  if (no_room && !making_good()) return RetryOrFail(retries_.LastFailure(), nullptr);
   if (no_room && !placing_) return AwaitRoom();
   Proceed();
 }
