@@ -147,9 +147,11 @@ void ObjectReader::OfferSources() {
 Duration ObjectReader::Silence() const {
   if (!placement_) return 0s;
   Duration least = Duration::max();
-  for (const Source& source : placement_->sources)
-    least = std::min(least, context_.dispatcher.Silence(source.address, loop_.Now()));
-  return least;
+  for (const Source& source : placement_->sources) {
+    if (!failures_.RulesOut(source.address))
+      least = std::min(least, context_.dispatcher.Silence(source.address, loop_.Now()));
+  }
+  return least == Duration::max() ? 0s : least;
 }
 
 void ObjectReader::LookForOtherSources() {

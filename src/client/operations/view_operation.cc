@@ -5,6 +5,12 @@
 #include "wire/fields.h"
 
 namespace rangewell::client {
+namespace {
+
+constexpr Duration kSlowAfter = 100ms;
+constexpr Duration kCheckEvery = 500ms;
+
+}  // namespace
 
 Result<std::vector<Extent>> PlanView(const std::vector<Range>& ranges) {
   std::vector<Extent> extents;
@@ -55,14 +61,18 @@ void ViewOperation::Resolve(bool certain) {
   auto done = lifetime_.Guard([this, certain](Result<PlacementPtr> placement) {
     placement.ok() ? Resolved(std::move(*placement), /*fresh=*/true, certain) : End(placement.status());
   });
-  context_.resolver.Resolve({{.key = key_,
-                              .began = began_,
-                              .deadline = began_ + options_.timeout,
-                              .fresh = true,
-                              .reply_on = &loop(),
-                              .done = std::move(done),
-                              .fail_fast = options_.fail_fast,
-                              .certain = certain}});
+  context_.resolver.Resolve({LookupRequest(std::move(done), certain)});
+}
+
+Resolver::Request ViewOperation::LookupRequest(std::function<void(Result<PlacementPtr>)> done, bool certain) {
+  return {.key = key_,
+          .began = began_,
+          .deadline = began_ + options_.timeout,
+          .fresh = true,
+          .reply_on = &loop(),
+          .done = std::move(done),
+          .fail_fast = options_.fail_fast,
+          .certain = certain};
 }
 
 void ViewOperation::Resolved(PlacementPtr placement, bool fresh, bool certain) {
@@ -103,6 +113,24 @@ void ViewOperation::AskNextHolder() {
   if (failure_.code() != Code::kMiss) return End(failure_);
   if (!fresh_) return Resolve();
   End({Code::kUnavailable, "the node on this host no longer holds the object: read it instead"});
+}
+
+// A cached placement may name a node that its owner has since given up.
+Time ViewOperation::CheckProgress() {
+  const Time now = loop().Now();
+  if (now < began_ + kSlowAfter) return began_ + kSlowAfter;
+  if (!fetch_ || next_source_ == 0 || std::exchange(checking_, true)) return now + kCheckEvery;
+  auto done =
+      lifetime_.Guard([this, asked = placement_,
+                       node = placement_->sources[next_source_ - 1].address](Result<PlacementPtr> found) {
+        checking_ = false;
+        if (!found.ok() || placement_ != asked || (*found)->version != asked->version) return;
+        const bool given_up = std::ranges::count((*found)->sources, node, &Source::address) == 0;
+        if (given_up || (options_.fail_fast && (*found)->holders_down))
+          End({Code::kUnavailable, "the node on this host is down: read the object instead"});
+      });
+  context_.resolver.Resolve({LookupRequest(std::move(done))});
+  return now + kCheckEvery;
 }
 
 void ViewOperation::Fetched(const std::string& node, Result<View> view) {

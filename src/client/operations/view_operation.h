@@ -15,10 +15,12 @@ class ViewOperation final : public Operation {
 
   void Start() override;
   void End(Status status) override { Finish(*call_, std::move(status)); }
+  Time CheckProgress() override;
 
  private:
   void Resolve(bool certain = false);  // As in Resolver::Request.
   void Resolved(PlacementPtr placement, bool fresh, bool certain = false);
+  Resolver::Request LookupRequest(std::function<void(Result<PlacementPtr>)> done, bool certain = false);
   void AskNextHolder();
   void Fetched(const std::string& node, Result<View> view);
 
@@ -30,7 +32,8 @@ class ViewOperation final : public Operation {
   const CallPtr<Result<View>> call_;
 
   PlacementPtr placement_;
-  bool fresh_ = false;  // It was looked up after the call began.
+  bool fresh_ = false;     // It was looked up after the call began.
+  bool checking_ = false;  // Whether the node that was asked is known to be down.
   size_t next_source_ = 0;
   Status failure_;  // Of the last holder that was asked.
   std::unique_ptr<transfer::ViewFetch> fetch_;

@@ -5,10 +5,11 @@ namespace rangewell::sim {
 
 TEST_P(Story, AReadThatQueuesBehindOthersAtAPausedNodeLooksUpAgain) {
   Begin({.clients = 2, .shared_memory = false});
-  Put("moved", /*replicas=*/1);
+  const uint32_t replicas = 1 + GetParam() % 2;
+  Put("moved", replicas);
   Program& paused = *Holders("moved")[0];
   EXPECT_CODE(Read("moved", 1), kOk);
-  while (Holders("moved")[0] == &paused) Remove("moved"), Put("moved", /*replicas=*/1);
+  while (std::ranges::count(Holders("moved"), &paused) > 0) Remove("moved"), Put("moved", replicas);
   do Remove("stuck"), Put("stuck", /*replicas=*/1);
   while (Holders("stuck")[0] != &paused);
   EXPECT_CODE(Read("stuck", 1), kOk);
@@ -25,14 +26,13 @@ TEST_P(Story, AViewGivesUpOnAPausedNode) {
   Put("k");
   EXPECT_CODE(Read("k"), kOk);
   sim->Pause(sim->nodes()[0]);
-  for (const Duration timeout : {5s, 1s}) {
-    std::optional<Result<View>> view;
-    Client(0).client->OpenViewAsync("k", {{0, 100'000}}, {.timeout = timeout},
-                                    [&](Result<View> opened) { view = std::move(opened); });
-    Until([&] { return view.has_value(); });
-    EXPECT_EQ(view->status().code(), Code::kUnavailable);
-    sim->RunFor(1s);
-  }
+  const bool known_down = GetParam() % 2 == 0;
+  known_down ? sim->RunFor(5s) : CutFromMetas(Client(0));
+  std::optional<Result<View>> view;
+  Client(0).client->OpenViewAsync("k", {{0, 100'000}}, {.timeout = known_down ? 1s : 5s},
+                                  [&](Result<View> opened) { view = std::move(opened); });
+  Until([&] { return view.has_value(); });
+  EXPECT_EQ(view->status().code(), Code::kUnavailable);
   sim->Resume(sim->nodes()[0]);
 }
 
