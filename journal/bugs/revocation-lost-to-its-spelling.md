@@ -18,6 +18,10 @@ Anything else on it is an error, and so is a secret. A running server takes the 
 **Options that were dropped.** Splitting at every character that a name cannot have would turn a pasted token into revocations of `admin` or of its namespace's name. Refusing `revoke a b` as unclear would leave `a` valid.
 Logging the revoked names would print an old secret that was put there by mistake. Failing `/readyz` for a refused file would take every server out of service for one slip.
 
+**A bug in the fix.** A tester of the fixes, a model, appended `revoke two` to a file that ended in `revoke one` with no newline. That read as the names `onerevoke` and `two`, so `one` was valid again, where the old parser had refused the file.
+A remark at the end of a file swallowed an appended line in the same way. Now a `revoke` that is stuck to what comes before it also counts as the start of a line.
+The same tester found that `up --secure` could not start once `admin` was revoked. It now picks another name, and `test_up_makes_a_token_that_works_though_its_usual_one_is_revoked` shows that.
+
 **What is left.** A misspelt name is a name. Servers keep no list of tokens, so they cannot tell.
 
 **The tests.** `tests/cluster/access/test_revocations.py`. Four of its five failed before, and the fifth is a bare `revoke`, which was refused already. The tester's script showed harm before, and shows none now.

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/text.h"
 
@@ -69,7 +70,10 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
 }
 
 void Secrets::AddRevocationsOf(std::string_view text) {
-  for (const std::string& line : LinesOf(std::string(text))) {
+  // One that was appended to a file without a last newline is stuck to the line before. Both readings count.
+  static const std::regex stuck(R"(([^\s#])(revoke[ \t]))");
+  const std::string whole(text);
+  for (const std::string& line : LinesOf(whole + "\n" + std::regex_replace(whole, stuck, "$1\n$2"))) {
     if (const auto names = Revocations(Unwrapped(line))) revoked_.insert(names->begin(), names->end());
   }
 }

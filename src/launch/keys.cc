@@ -37,7 +37,9 @@ Status WriteSecretAndToken(const PoolKeys& keys, const std::string& name_space) 
   }
   const auto loaded = access::LoadKeys({.secrets = {.file = keys.secret}});
   if (!loaded.ok()) return loaded.status();
-  const auto token = loaded->secrets->Issue("admin", access::Right::kAdmin, {name_space});
+  auto token = loaded->secrets->Issue("admin", access::Right::kAdmin, {name_space});
+  if (!loaded->secrets->Expect(token->claims).ok())  // That name has been revoked.
+    token = loaded->secrets->Issue("admin-" + access::RandomHex(4), access::Right::kAdmin, {name_space});
   return WritePrivateFile(keys.token, token->Reveal() + "\n");
 }
 

@@ -21,7 +21,7 @@ def is_denied(cluster: LocalPool, token: str) -> bool:
 
 def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
     cluster = start_pool(secure=True, nodes=1, metas=1, replicas=1)
-    names = [*"abcdefghi", LONG_NAME, "lost"]
+    names = [*"abcdefghijkl", LONG_NAME, "lost"]
     tokens = {name: make_token(cluster, "read", "chat", name=name) for name in names}
     secret = cluster.directory / "secret"
     replace(
@@ -34,6 +34,8 @@ def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
         f"revoke {tokens['h']}",
         "revoke\u00a0i",
         f"revoke={LONG_NAME}",
+        "revoke j" + "revoke k # stolen" + "revoke l",  # Appended where the last newline was missing.
+        "#revoke lost",
     )
     eventually(lambda: is_denied(cluster, tokens["a"]), despite=TRANSIENT)
     assert [name for name in names if not is_denied(cluster, tokens[name])] == ["lost"]

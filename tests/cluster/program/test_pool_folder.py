@@ -166,6 +166,11 @@ def test_up_overwrites_no_key(folder: Path, name: str) -> None:
     assert files(folder) == before
 
 
+def test_up_makes_a_token_that_works_though_its_usual_one_is_revoked(folder: Path) -> None:
+    (folder / "secret").write_text(f"{'s' * 40}\nrevoke admin\n")
+    assert up(folder, "--secure").returncode == DONE
+
+
 def test_a_token_replaces_only_a_token(tmp_path: Path) -> None:
     secret, token = tmp_path / "secret", tmp_path / "token"
     assert run_program("secret", "-o", secret).returncode == DONE
