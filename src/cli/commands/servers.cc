@@ -165,10 +165,6 @@ Status RunNode(const NodeOptions& options) {
   }
 
   for (auto& drive : storage::OpenDrives(options.disks, options.disk_size, kOpeningLimit)) {
-    if (drive.status().code() == Code::kUnavailable) {
-      spdlog::error("{}. This node goes on without it", drive.status().message());
-      continue;
-    }
     if (!drive.ok()) return drive.status();
     config.disks.drives.push_back(std::move(*drive));
   }

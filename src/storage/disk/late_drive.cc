@@ -1,4 +1,5 @@
-// Opening a file on a drive that has stalled may take for ever, and must not keep a node from starting.
+// Opening a file on a drive that has stalled may take for ever, and on one that fails may work a moment
+// later. Neither may keep a node from starting, nor have the pool give the drive up.
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
@@ -35,7 +36,7 @@ void Open(const std::shared_ptr<Opening>& opening, const std::string& folder, ui
         opening->drive->Submit(std::move(transfers), std::move(done));
       return;
     }
-    if (!opening->late && file.status().code() != Code::kBusy) return;
+    if (!opening->late && file.status().code() == Code::kInvalid) return;
     if (!before || before->message() != file.status().message())
       spdlog::error("{}. This node keeps trying", file.status().message());
   }
@@ -91,7 +92,7 @@ std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::st
   for (auto& [opening, thread] : openings) {
     std::unique_lock lock(opening->mutex);
     opening->tried.wait_until(lock, until, [&opening = opening] { return opening->outcome.has_value(); });
-    opening->late = !opening->outcome || opening->outcome->code() == Code::kBusy;
+    opening->late = !opening->outcome || (!opening->drive && opening->outcome->code() != Code::kInvalid);
     if (opening->late) {
       thread.detach();
       drives.emplace_back(std::unique_ptr<Drive>(

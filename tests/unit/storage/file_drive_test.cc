@@ -62,6 +62,20 @@ TEST_F(DriveFolder, OneThatAnEndedProcessStillWritesToIsOpenedOnceItHasFinished)
   (*drives[0])->Stop();
 }
 
+TEST_F(DriveFolder, OneThatFailsToOpenIsTriedAgain) {
+  const std::string path = PathOfDriveIn(folder_);
+  ASSERT_EQ(mknod(path.c_str(), S_IFSOCK | S_IRUSR | S_IWUSR, 0),
+            0);  // It gives ENXIO, as a lost device does.
+  auto drives = OpenDrives({folder_}, 16 * kMiB, 1h);
+  ASSERT_TRUE(drives[0].ok());
+  std::promise<void> answered;
+  (*drives[0])->Post([&] { answered.set_value(); });
+  std::filesystem::remove(path);
+  answered.get_future().wait();
+  EXPECT_TRUE((*drives[0])->opened());
+  (*drives[0])->Stop();
+}
+
 TEST_F(DriveFolder, AnErrorThatNoSettingCausesMeansABadDrive) {
   for (const int error : {EIO, EBADMSG, EUCLEAN, ENOMEDIUM, ETIMEDOUT, EROFS})
     EXPECT_EQ(CodeForOpening(error, folder_), Code::kUnavailable) << error;

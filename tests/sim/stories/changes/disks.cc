@@ -615,6 +615,25 @@ TEST_P(Disks, OneThatAnswersWhileTheLedgerIsAwayStaysHeldAndStopsNoRead) {
   ExpectServed(*holder);
 }
 
+// A known issue. The node's leases are still fresh, so it gives them up.
+TEST_P(Disks, ButOneThatAnswersJustAsTheLedgerFailsWronglyStopsReads) {
+  BeginWithOneCopy(/*drives=*/1);
+  Put("in memory", /*replicas=*/3);
+  Silence();
+  AwaitMissForSilence();
+  EndSilence();
+  Until([&] { return !HasLease(*holder); });
+  Cut(sim->ledger().place().id);
+  CutFromMetas(*holder);
+  sim->RunFor(2s);
+  Heal();
+  Cut(sim->ledger().place().id);
+  sim->RunFor(25s);
+  EXPECT_FALSE(Read("in memory").ok());
+  Heal();
+  ExpectServed(*holder);
+}
+
 TEST_P(Disks, ADrainWaitsForOneThatIsHeld) {
   BeginWithOneCopy(/*drives=*/1);
   Silence();
