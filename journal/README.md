@@ -356,6 +356,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [commit-ahead-of-its-tombstone.md](bugs/commit-ahead-of-its-tombstone.md): A replica could be committed before its put's tombstone was in the ledger
 - [remove-says-false-for-a-silent-holder.md](bugs/remove-says-false-for-a-silent-holder.md): After a cold takeover, a remove of an object whose only holder is silent says *false*
 - [ttl-began-before-the-commit.md](bugs/ttl-began-before-the-commit.md): A `ttl` began before the commit
+- [backup-named-the-run-before.md](bugs/backup-named-the-run-before.md): Restoring a backup of the ledger made running nodes drop everything
+- [closed-view-was-not-logged.md](bugs/closed-view-was-not-logged.md): Changes waited for the dead after fewer deaths than the table says
+- [failures-taken-for-evictions.md](bugs/failures-taken-for-evictions.md): Three ways in which a lost replica was not made again
+- [saved-after-the-last-label.md](bugs/saved-after-the-last-label.md): A replica vanished in a graceful restart, if its save ended after the last label
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted

@@ -225,6 +225,16 @@ void Roster::Disconnected(NodeInfo& node) {
   for (auto& [id, on_response] : std::exchange(node.orders, {})) on_response(nullptr);
 }
 
+// Its word may have been held up until after its successor has dialed.
+void Roster::SaidRestarting(NodeInfo& node) {
+  const auto succeeds = [&](NodeId id) {
+    return id != node.id && nodes_[id].up() && nodes_[id].reach != NodeInfo::kUnreachable;
+  };
+  if (std::ranges::any_of(by_address_.at(node.address()), succeeds)) return;
+  node.restart_began = loop_.Now();
+  node.back_by = loop_.Now() + NodeInfo::kRestartAllowance;
+}
+
 void Roster::EndRestartAt(const std::string& address) {
   const auto found = by_address_.find(address);
   if (found == by_address_.end()) return;

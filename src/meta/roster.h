@@ -145,6 +145,7 @@ class Roster {
   void TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat);
   void Disconnected(NodeInfo& node);
   void SaidGoodbye(NodeInfo& node);
+  void SaidRestarting(NodeInfo& node);
   void EndRestartAt(const std::string& address);  // Repairs wait no longer for whatever ran there.
   // This run of the node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);

@@ -381,10 +381,7 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   }
   if (heartbeat.restarting()) {
     if (NodeInfo* node = self.node) {
-      if (!heartbeat.only_disks()) {
-        node->restart_began = loop_.Now();
-        node->back_by = loop_.Now() + NodeInfo::kRestartAllowance;
-      }
+      if (!heartbeat.only_disks()) roster_.SaidRestarting(*node);
       shards_->ForEach([&](Shard& shard) { shard.tenure().attachments().NoteResignation(node->id); });
     }
     return Close(peer, "it is restarting");

@@ -127,6 +127,7 @@ Pin Store::Disk::PinToSave(const DiskCopy& copy) {
 
 void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   std::lock_guard lock(store_.mutex_);
+  succeeded &= !job.copy->log.closed();  // The last label may have been made without it.
   Replica* replica = tier_.Find(job.from ? *job.from : *job.copy);
   if (replica == nullptr || (job.from && !succeeded)) return;
   if (job.from) return tier_.Moved(*replica, job.copy);

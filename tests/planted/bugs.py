@@ -332,6 +332,18 @@ BUGS = [
         "true ||",
     ),
     Bug(
+        "a lost shard: the run that a backup names is taken for a later one",
+        "src/meta/ownership/views.cc",
+        "if (among_unnamed && synced.epoch < head.trusted_from()) return true;",
+        "",
+    ),
+    Bug(
+        "a lost replica: a save counts though it ends after the last label",
+        "src/node/store_disk.cc",
+        "succeeded &= !job.copy->log.closed();",
+        "",
+    ),
+    Bug(
         "a stale run: a node's earlier run stays in an older view, and then passes for its latest",
         "src/meta/ownership/views.cc",
         "!std::ranges::binary_search(leaving, run);",

@@ -4,13 +4,21 @@
 #include "wire/fields.h"
 
 namespace rangewell::meta {
+namespace {
+
+constexpr size_t kFailuresRemembered = 4096;  // For each node. That is more than its inventory names.
+
+}  // namespace
 
 void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
   if (item.state() == wire::Inventory::FAILED) return TakeFailure(node, item);
   if (item.state() == wire::Inventory::RELAY ? TakeRelay(node, item) : TakeReplica(node, item)) return;
   // The inventory does not end until the node has obeyed.
   catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), wire::VersionOf(item.version())), {});
-  if (item.state() == wire::Inventory::PREPARED) TakeFailure(node, item);
+  // A clear's tombstone may never reach the ledger, and then the version lives on without this replica.
+  const bool still_listed = item.state() == wire::Inventory::PUBLISHED &&
+                            catalog_.Find(item.key(), wire::VersionOf(item.version())) != nullptr;
+  if (item.state() == wire::Inventory::PREPARED || still_listed) TakeFailure(node, item);
 }
 
 bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
@@ -115,16 +123,20 @@ void NodeReports::RecallFailures(Entry& entry) {
   }
 }
 
+void NodeReports::RememberFailure(NodeId node, const Version& version, const std::string& key,
+                                  const std::string& digest) {
+  Failures& failures = failures_[node];
+  const uint32_t attachment = catalog_.tenure().attachments()[node].serial;
+  if (failures.attachment != attachment) failures = {attachment};
+  if (failures.replicas.size() == kFailuresRemembered) failures.replicas.erase(failures.replicas.begin());
+  failures.replicas.emplace(version, StableHash(key + digest));
+}
+
 void NodeReports::TakeFailure(NodeId node, const wire::Inventory::Item& item) {
   const Version version = wire::VersionOf(item.version());
   Entry* entry = catalog_.Find(item.key(), version);
-  if (entry == nullptr || entry->phase == Entry::kRetiring || entry->digest != item.digest()) {
-    Failures& failures = failures_[node];
-    const uint32_t attachment = catalog_.tenure().attachments()[node].serial;
-    if (failures.attachment != attachment) failures = {attachment};
-    failures.replicas.emplace(version, StableHash(item.key() + item.digest()));
-    return;
-  }
+  if (entry == nullptr || entry->phase == Entry::kRetiring || entry->digest != item.digest())
+    return RememberFailure(node, version, item.key(), item.digest());
   const bool held = IsListed(*entry, node) && entry->CopyOn(node)->state == Copy::kHeld;
   entry->AddCopyOn(node).failed = !held;
 }
@@ -137,6 +149,8 @@ void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
   copy->reported_gone |= !loss.relay();
   copy->failed |= !loss.relay() && !loss.evicted();
   catalog_.Set(*entry, node, Copy::kGone);
+  // A put that is then aborted may replace the entry, before a holder that is away brings the version back.
+  if (copy->failed) RememberFailure(node, entry->version, entry->key, entry->digest.str());
   // At once, because if the node went down before the review, its eviction would look like a failure.
   reconciler_.replica_sets().Update(*entry);
   reconciler_.Review(*entry);

@@ -24,7 +24,7 @@ class NodeReports {
   void AskAbout(Entry* entry, For caller);
 
  private:
-  // The failures in a node's latest inventory that were of no entry. Another holder may yet report.
+  // A node's failures, since it was last attached, that may have no entry when another holder reports.
   struct Failures {
     uint32_t attachment = 0;
     std::set<std::pair<Version, uint64_t>> replicas;  // With the hash of the key and the digest.
@@ -36,6 +36,8 @@ class NodeReports {
   void TakeFailure(NodeId node, const wire::Inventory::Item& item);
 
   void TakeAnswer(Entry& entry, NodeId node, uint32_t attachment, const wire::Response* response);
+  void RememberFailure(NodeId node, const Version& version, const std::string& key,
+                       const std::string& digest);
   void RecallFailures(Entry& entry);
   bool IsListed(const Entry& entry, NodeId node) const;
 

@@ -106,17 +106,19 @@ void Views::Changed() {
 
 // One that the draft has struck off will soon get no tombstones.
 bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
+  const wire::LogHead& head = log_.draft().head;
+  const bool among_unnamed = HasUnnamed(head) && synced >= wire::StampOf(head.unnamed_from());
+  // A log that has been repaired since its last lease may be a backup, which names the run before it.
+  if (among_unnamed && synced.epoch < head.trusted_from()) return true;
   // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
   if ((node.heartbeat.kept_replicas() > 0 || node.heartbeat.kept_disks()) && PlaceOf(node.id) != kStranger &&
       places_[node.id].incarnation != node.incarnation() &&
       !IsLatestRun(log_.draft(), {node.id, node.incarnation()}))
     return false;
-  const wire::LogHead& head = log_.draft().head;
   const auto same_run = [&](const Listed& each) {
     return each.welcome() && each.incarnation == node.incarnation();
   };
-  return (node.id < places_.size() && places_[node.id].welcome()) ||
-         (HasUnnamed(head) && synced >= wire::StampOf(head.unnamed_from())) ||
+  return (node.id < places_.size() && places_[node.id].welcome()) || among_unnamed ||
          std::ranges::any_of(places_, same_run);
 }
 
@@ -270,7 +272,12 @@ bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
   const wire::View& view = log_.draft().head.views(place);
   const Duration waited = std::chrono::seconds(view.waited_s());
   Closing& closing = closings_.try_emplace(wire::TagOf(view), Closing{now - waited}).first->second;
-  if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
+  if (closing.closed == kNever && IsClosed(view, closing.superseded)) {
+    closing.closed = now;
+    // Few deaths could keep a later owner from closing such a view again. Without servers, it is closed.
+    const bool fragile = view.members() == 0 || view.size() < log_.draft().head.views().rbegin()->size();
+    if (fragile && !view.servers().empty()) log_.Amend().head.mutable_views(place)->clear_servers();
+  }
   if (closing.closed != kNever) {
     const Time runs_out =
         std::max(closing.closed + kRenewalWait, leaves_any ? last_lease + kLeaseWait : kLongAgo);

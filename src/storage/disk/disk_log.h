@@ -71,6 +71,7 @@ class DiskLog {
   uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
   bool has_unlabelled() const { return saves_labelled_ < saves_; }
   void Close() { closed_ = true; }
+  bool closed() const { return closed_; }
   std::string name() const { return drive_->name(); }
   void Stop() { drive_->Stop(); }  // It must be, before it is destroyed.
   const Geometry& geometry() const { return geometry_; }

@@ -179,6 +179,23 @@ class StoreWithDisk : public testing::Test {
   std::optional<Store> store_;
 };
 
+TEST_F(StoreWithDisk, ASaveThatEndsAfterTheLastLabelDoesNotFreeItsMemory) {
+  for (int steps = 1; steps <= 4; ++steps) {
+    store_.reset();
+    drives_.clear();
+    Start(2 * kMiB, 16 * kMiB);
+    for (int i = 0; i < 30; ++i) Put();
+    PutAlone();
+    for (int i = 0; i < steps && !drives_[0]->pending.empty(); ++i) drives_[0]->RunOne(0);
+    store_->disk()->tier().logs()[0]->Close();
+    Label();
+
+    const std::set<uint64_t> relied_on = Saved();
+    Restart();
+    EXPECT_EQ(Saved(), relied_on) << steps;
+  }
+}
+
 TEST_F(StoreWithDisk, KeepsWhatMemoryEvictsUntilTheLogComesRound) {
   Start(4 * kMiB, 16 * kMiB, /*drives=*/2);
   while (store_->stats().evictions == 0) Put(4096 + random_() % (2 * kSize));

@@ -152,6 +152,25 @@ TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
   sim.reset();
 }
 
+TEST_P(Identity, NorIsTheRunThatABackupNamesTakenForALaterOne) {
+  Begin({.dated_epochs = GetParam() % 2 == 0});
+  Program& node = sim->nodes()[1];
+  const LedgerService::Contents backup = sim->ledger().contents();
+  Restart(node);
+  sim->RunFor(2s);
+  const std::vector<std::string> keys = PutOn(node);
+  sim->RunFor(15s);
+  StopKeepingMemory(node);
+  if (GetParam() <= 2) sim->Resume(node);
+  sim->RunFor(2s);
+
+  sim->ReplaceLedger(backup);
+  sim->RunFor(25s);
+  sim->Resume(node);
+  sim->RunFor(3s);
+  ExpectFoundAndThenRemoved(keys);
+}
+
 // Its seat would prove the original dead.
 TEST_P(Identity, ANodeOnACloneOfARunningMachineIsNoRestart) {
   Begin();

@@ -1,0 +1,16 @@
+# Changes waited for the dead after fewer deaths than the table says
+
+**Found by** seeds 11100203, 43003516 and 10000367 of `217af9ec`, and first seen by the developer of the metadata, a model.
+
+**Cause.** A build that printed the views which would not close gave the same traces. In the first two seeds it was the pool's first view, with one node and one server, both dead. In the third it was three views without names, after a wipe.
+Each had been superseded under a live owner, which could close it at once. But a closed view stays in the log for 8 to 11 s, and only that owner's memory said that it was closed.
+
+**Fix.** The owner takes the servers out of a view that has closed, which every release reads as closed. It does so for views that are smaller than the present one or have no names, since others need as many deaths as the table says.
+Allowing polls only of views that have stood for a lease was the other proposal. It would stop reads if the ledger failed just after any node came or went.
+
+**Tests.** The stories `OneDeathOfFourHoldsNothingUpJustAfterThePoolHasGrown` and `NodesThatRunAgainAreEnoughSoonAfterAWipe` each failed on 4 of 4 seeds before.
+
+**Cost.** Up to one more entry in each shard's log when nodes join.
+
+**Still open.** A view without names cannot close if its server died before the wipe was repaired, its nodes have all restarted empty, and the owner that had heard them is gone too. That takes as many deaths as the table says, but their successors should end the wait.
+It needs the members' names in the marks. The story `AViewWithoutNamesWaitsForItsServerThoughEveryNodeRunsAgain` shows it.
