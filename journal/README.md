@@ -75,6 +75,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [tests-changed-by-the-new-metadata.md](tests-changed-by-the-new-metadata.md) | Every story that was replaced when the records went, and the faults that this found |
 | [review-of-changed-tests.md](review-of-changed-tests.md) | Whether each test that changed since 0.1.0 is as strict as before |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
+| [empty-ledgers.md](empty-ledgers.md) | A pool that nobody ordered destroys nothing |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
@@ -341,6 +342,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
 - [sum-of-different-moments.md](bugs/sum-of-different-moments.md): A drain evicted from a namespace that was within its quota
 - [surplus-copies-counted.md](bugs/surplus-copies-counted.md): A node that returned cost a namespace near its quota its oldest objects
+- [late-ledger-emptied-disks.md](bugs/late-ledger-emptied-disks.md): A ledger that was mounted 20 s late emptied every disk
+- [empty-ledger-took-kept-memory.md](bugs/empty-ledger-took-kept-memory.md): A server on an empty ledger made nodes drop their kept memory
+- [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
+- [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process

@@ -455,6 +455,7 @@ void Server::RefreshHeartbeat() {
   common.set_pool_id(map.pool_id());
   common.set_generation(map.generation());
   common.set_shard_count(map.shards_size());
+  common.set_founding(map.founding());
   for (const std::string& place : ledger_.vetted_addresses()) common.add_ledger(StableHash(place));
   if (roster_.young()) *common.mutable_stopped() = map.stopped();
   common.add_metas(address());
@@ -545,6 +546,7 @@ wire::Description Server::Describe() {
   description.set_default_replicas(wire::ReplicasOf(membership_->map()));
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);
+  description.set_nodes_kept_out(static_cast<uint32_t>(membership_->nodes_kept_out()));
   RefreshCensus([] {});
   std::map<NodeId, uint64_t> stranded;
   std::set<std::string> awaited;

@@ -49,6 +49,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void Disown(const storage::DiskLog& log, uint32_t shard);
   const storage::DiskLog* LogOf(const Version& version) const;  // Null unless it has been saved.
   void WriteLabel(storage::DiskLog& log, uint64_t number, const std::string& control);
+  storage::LiveSet LiveOn(const storage::DiskLog& log);
 
   // The rest are called with the store's lock held.
   storage::DiskTier& tier() { return tier_; }

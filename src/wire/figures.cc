@@ -66,6 +66,21 @@ void TakeFigures(const Description& description, PoolStatus& status) {
                     "it are not saved: add disks, or raise --disk-writes-per-day if they are rated for more.",
                     Rounded(disk.writes_per_day()), Rounded(disk.writes_per_day_limit())));
   }
+  if (description.nodes_kept_out() > 0) {
+    status.advice.push_back(fmt::format(
+        "{} nodes hold another pool's objects, and stay out of this one. Their logs say so. To give "
+        "those objects up, stop each with SIGINT and start it again.",
+        description.nodes_kept_out()));
+  }
+  uint64_t held = 0;
+  for (const auto& node : description.nodes()) held += node.up() ? node.heartbeat().held_replicas() : 0;
+  if (held > 0) {
+    status.advice.push_back(
+        fmt::format("Disks hold {} replicas that this ledger cannot vouch for, until their room is needed. "
+                    "If their own ledger still exists, stop every node with SIGINT, restart the meta servers "
+                    "on it, and start the nodes.",
+                    held));
+  }
 }
 
 std::string FormatSeconds(double seconds) {

@@ -934,6 +934,36 @@ BUGS = [
         "",
     ),
     Bug(
+        "an empty ledger: disks that it cannot vouch for are labelled afresh",
+        "src/node/restart/unvouched_drives.cc",
+        "return !IsOrdered(pool) && (",
+        "return false && (",
+    ),
+    Bug(
+        "an empty ledger: a held disk takes no note of changes",
+        "src/node/restart/unvouched_drives.cc",
+        "WitnessChanges(held->control, now);",
+        "WitnessChanges(held->control, held->control);",
+    ),
+    Bug(
+        "an empty ledger: its pool is an order to drop kept memory",
+        "src/node/control/allegiance.h",
+        "pool.generation() > 0 && pool.founding() == 0",
+        "pool.generation() > 0 || pool.founding() != 0",
+    ),
+    Bug(
+        "an empty ledger: empty nodes outvote a survivor",
+        "src/meta/ownership/reception.cc",
+        "count.of_others += nodes;",
+        "count.of_others += peer.orphaned ? nodes : 0;",
+    ),
+    Bug(
+        "an empty ledger: the first server to join decides its settings",
+        "src/meta/ownership/settings.cc",
+        "return map.settings_lost() &&",
+        "return false &&",
+    ),
+    Bug(
         "disks: kept memory takes any disk",
         "src/node/restart/disk_labels.cc",
         "!found.kept ||",

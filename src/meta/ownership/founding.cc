@@ -15,10 +15,12 @@ constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
-ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground) {
+ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground, uint64_t founding) {
   wire::PoolMap map;
   map.set_pool_id(pool.id);
   map.set_generation(pool.generation);
+  map.set_founding(founding);
+  map.set_settings_lost(old.map ? old.map->settings_lost() : ground != Ground::kJustCreated);
   map.set_version(1);
   map.set_settled(ground == Ground::kJustCreated || ground == Ground::kWiped);
   for (uint32_t i = 0; i < pool.shards; ++i) map.add_shards()->set_logged(ground == Ground::kWiped);
@@ -49,7 +51,7 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t
     }
     const Identity pool{loop.Random() | 1, std::max(generation, old.map ? old.map->generation() + 1 : 1),
                         shards};
-    ledger.Apply(Founding(old, pool, ground), kTimeout, [=](ledger::Commit commit) {
+    ledger.Apply(Founding(old, pool, ground, /*founding=*/0), kTimeout, [=](ledger::Commit commit) {
       done(commit.outcome == ledger::Outcome::kCommitted ? Status()
                                                          : Status(Code::kTimeout, no_answer.message()));
     });

@@ -30,7 +30,7 @@ enum class Ground { kJustCreated, kEmpty, kReplace, kWiped };
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t generation, Ground ground,
                const std::function<void(Status)>& done);
 
-// The transaction that does it. `old` is what the ledger holds now.
-ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground);
+// The transaction that does it. `old` is what the ledger holds now, and `founding` is as in the PoolMap.
+ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground, uint64_t founding);
 
 }  // namespace rangewell::meta

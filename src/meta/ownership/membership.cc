@@ -19,6 +19,8 @@ constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one 
 constexpr size_t kMaxExpulsionsAtOnce = 32;
 // Nodes that start, or that come back, reach all the servers within this time of each other.
 constexpr Duration kCutOffAfter = kLongestRedialPause + kHeartbeatInterval;
+// Only their own ledger can vouch for disks, and after a reboot its volume may come later than the servers.
+constexpr Duration kAwaitLedgerOfDisksFor = 30s;
 
 bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   if (map.pool_id() != earlier.pool_id()) return false;
@@ -181,13 +183,10 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
   WatchRenewals(page);
-  // A server has founded this pool on an empty ledger, and the nodes show that the ledger had been wiped.
-  if (!map_.settled() && map_.generation() == 0 && reception_.orphaned &&
-      loop_.Now() >= pool_first_seen_ + kGatherNodesFor)
-    return Swap(Founding(stored, *reception_.orphaned, Ground::kWiped));
+  if (const auto wiped = WipedPool()) return Found(stored, *wiped, Ground::kWiped);
   // The ledger has been restored to before `init --replace`.
   if (reception_.successor && reception_.successor->generation > map_.generation())
-    return Swap(Founding(stored, *reception_.successor, Ground::kWiped));
+    return Found(stored, *reception_.successor, Ground::kWiped);
   Amend(stored);
 }
 
@@ -196,7 +195,25 @@ void Membership::Found(const StoredMap& stored) {
   const Identity pool = last_pool_.pool_id() != 0 ? Identity{last_pool_.pool_id(), last_pool_.generation(),
                                                              static_cast<uint32_t>(last_pool_.shards_size())}
                                                   : Identity{loop_.Random() | 1, 0, shards_if_founding_};
-  Swap(Founding(stored, pool, last_pool_.settled() ? Ground::kWiped : Ground::kEmpty));
+  Found(stored, pool, last_pool_.settled() ? Ground::kWiped : Ground::kEmpty);
+}
+
+void Membership::Found(const StoredMap& stored, const Identity& pool, Ground ground) {
+  Swap(Founding(stored, pool, ground, loop_.Random() | 1));
+}
+
+// If a server has founded this pool in an empty ledger, and the nodes show that the ledger had been wiped.
+std::optional<Identity> Membership::WipedPool() const {
+  if (!IsProvisional() || loop_.Now() < pool_first_seen_ + kGatherNodesFor) return std::nullopt;
+  if (reception_.of_others > 0) return reception_.orphaned;
+  return loop_.Now() - kAwaitLedgerOfDisksFor >= disks_since_ ? reception_.on_disks : std::nullopt;
+}
+
+// A pool that nobody ordered must not begin while any node may need its ledger, however few such nodes are.
+bool Membership::MaySettle(const wire::PoolMap& next) const {
+  if (loop_.Now() - pool_first_seen_ < kTakeoverWait + kLeaseWait || !reception_.welcome()) return false;
+  return !IsProvisional() || (loop_.Now() - kGatherNodesFor >= welcome_since_ && !reception_.disputed() &&
+                              std::ranges::none_of(next.members(), &wire::Member::disputes));
 }
 
 // The server takes the ledger as it now is. Each shard's next owner compares its log with the nodes' marks.
@@ -250,15 +267,17 @@ void Membership::set_nodes_up(size_t count) {
 
 void Membership::set_reception(Reception::Count count) {
   const bool was_disowned = std::exchange(reception_, std::move(count)).disowned();
+  welcome_since_ = reception_.welcome() ? std::min(welcome_since_, loop_.Now()) : kNever;
+  disks_since_ = reception_.on_disks ? std::min(disks_since_, loop_.Now()) : kNever;
   proven_ = (proven_ || reception_.welcome()) && !disowned();
   has_served_ &= !disowned();
   if (!was_disowned && disowned()) {
     spdlog::error(
         "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
         "that "
-        "ledger, so it serves nothing: mend its --ledger. Restart the nodes only if the pool is meant to "
-        "begin "
-        "again in this ledger, without its objects");
+        "ledger, so it serves nothing: mend its --ledger. If the pool is meant to begin again in this "
+        "ledger, "
+        "without its objects, stop the nodes with SIGINT and start them again");
   }
 }
 
@@ -318,7 +337,7 @@ void Membership::Adopt(wire::PoolMap map) {
   if (map.settled() || map.generation() > 0) last_pool_ = map;
   WarnOfChanges(map_, map);
   map_ = std::move(map);
-  if (map_.has_settings()) last_with_settings_ = map_;
+  if (map_.has_settings() && !LacksSettingsOf(map_, last_with_settings_)) last_with_settings_ = map_;
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
   if (!joined_ && member) {
@@ -382,8 +401,11 @@ void Membership::Amend(const StoredMap& stored) {
   wire::PoolMap next = map_;
   ledger::Transaction transaction{.urgent = true};
   for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
-  if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
+  if (LacksSettingsOf(next, last_with_settings_)) RestoreSettings(next, last_with_settings_);
+  if (!next.settled() && MaySettle(next)) {
     next.set_settled(true);
+    next.clear_settings_lost();  // It is a new pool, after all.
+  }
   next.set_max_domains(std::max<uint32_t>(next.max_domains(), domains_.size()));
   departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);
@@ -444,7 +466,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_domain(domain_);
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
-    if (!next.has_settings()) InheritSettings(next, last_with_settings_);
+    next.mutable_settings();
     TakeDepartedPlace(next, member);
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
@@ -462,6 +484,14 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
                                     "certificate and its network",
                                     nodes_up_, address_)
                       : "the ledger does not answer its renewals in time");
+  }
+  self->set_disputes(IsProvisional() && reception_.disputed());
+  if (self->disputes() && loop_.Now() >= std::max(next_complaint_, pool_first_seen_ + 2 * kGatherNodesFor)) {
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    spdlog::error(
+        "this ledger was empty, but nodes have an earlier pool's objects, so nothing is served yet. If that "
+        "pool's ledger still exists, mend --ledger or mount its volume. Otherwise give this ledger to every "
+        "meta server of that pool, or run `rangewell init --replace` to give its objects up");
   }
   self->set_leaving(leaving_);
   if ((leaving_ || make_way) && !OwnsShards(next)) {

@@ -83,6 +83,7 @@ class Membership {
   void set_reception(Reception::Count count);
   size_t nodes_of_pool() const { return reception_.joined + reception_.rivals; }
   size_t nodes_served() const { return has_served_ ? reception_.joined : 0; }
+  size_t nodes_kept_out() const { return reception_.refusing; }
   bool disowned() const { return reception_.disowned(); }
   // Until the nodes have borne it out, its ledger may be an old one.
   bool unproven() const { return !proven_; }
@@ -127,6 +128,10 @@ class Membership {
   const Watch* SilentWatchOf(const wire::Member& member) const;
   void Polled(const ledger::Page& page, bool lost_writes);
   void Found(const StoredMap& stored);
+  void Found(const StoredMap& stored, const Identity& pool, Ground ground);
+  bool IsProvisional() const { return !map_.settled() && map_.generation() == 0; }
+  std::optional<Identity> WipedPool() const;
+  bool MaySettle(const wire::PoolMap& next) const;
   void DistrustLedger();
   void Adopt(wire::PoolMap map);
   void WatchRenewals(const ledger::Page& page);
@@ -155,6 +160,8 @@ class Membership {
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
   Reception::Count reception_;
+  Time welcome_since_ = kNever;
+  Time disks_since_ = kNever;  // Nodes have had another pool's disks ever since.
   bool proven_ = false;
   bool has_served_ = false;
   std::set<uint32_t> logged_;

@@ -6,6 +6,16 @@
 #include "base/limits.h"
 
 namespace rangewell::meta {
+namespace {
+
+bool CouldBeFounded(const Identity& pool) { return pool.shards > 0 && pool.shards <= kMaxShards; }
+
+std::optional<Identity> Commonest(const std::map<Identity, size_t>& pools) {
+  const auto most = std::ranges::max_element(pools, {}, [](const auto& pool) { return pool.second; });
+  return most != pools.end() ? std::optional(most->first) : std::nullopt;
+}
+
+}  // namespace
 
 wire::NodeHeartbeat::Stance Reception::Peer::StanceTo(const wire::PoolMap& map) const {
   if (stance_to == map.pool_id() && stance_to != 0) return stance;
@@ -15,7 +25,9 @@ wire::NodeHeartbeat::Stance Reception::Peer::StanceTo(const wire::PoolMap& map) 
 
 bool Reception::Note(uint64_t peer, const wire::NodeHeartbeat& heartbeat) {
   const Peer now{{heartbeat.pool_id(), heartbeat.generation(), heartbeat.shard_count()},
-                 heartbeat.orphaned() && heartbeat.shard_count() > 0 && heartbeat.shard_count() <= kMaxShards,
+                 {heartbeat.disks_pool_id(), heartbeat.disks_generation(), heartbeat.disks_shard_count()},
+                 heartbeat.orphaned() && CouldBeFounded({.shards = heartbeat.shard_count()}),
+                 heartbeat.stranger(),
                  heartbeat.stance_to(),
                  heartbeat.stance()};
   if (const auto known = peers_.find(peer); known != peers_.end() && known->second == now) return false;
@@ -33,7 +45,7 @@ bool Reception::Forget(uint64_t peer) {
 Reception::Count Reception::Of(const wire::PoolMap& map) const {
   Count count;
   if (map.pool_id() == 0) return count;
-  std::map<Identity, size_t> orphans;
+  std::map<Identity, size_t> orphans, on_disks;
   for (const auto& [peer, nodes] : alike_) {
     const bool own = peer.pool.id == map.pool_id();
     const wire::NodeHeartbeat::Stance stance = peer.StanceTo(map);
@@ -43,9 +55,12 @@ Reception::Count Reception::Of(const wire::PoolMap& map) const {
     count.later += later ? nodes : 0;
     if (stance == wire::NodeHeartbeat::HAS_LEFT && peer.orphaned) count.successor = peer.pool;
     if (peer.orphaned && !own) orphans[peer.pool] += nodes;
+    if (peer.pool.id != 0 && !own && !peer.stranger) count.of_others += nodes;
+    if (peer.on_disks.id != 0 && peer.on_disks.id != map.pool_id() && CouldBeFounded(peer.on_disks))
+      on_disks[peer.on_disks] += nodes;
   }
-  const auto most = std::ranges::max_element(orphans, {}, [](const auto& pool) { return pool.second; });
-  if (most != orphans.end()) count.orphaned = most->first;
+  count.orphaned = Commonest(orphans);
+  count.on_disks = Commonest(on_disks);
   return count;
 }
 

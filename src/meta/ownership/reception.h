@@ -23,6 +23,11 @@ class Reception {
     size_t later = 0;   // Those of the refusing whose pool has replaced this one, in this very ledger.
     std::optional<Identity> orphaned;   // The other pool that has most nodes here, and no server.
     std::optional<Identity> successor;  // A pool for which a node has left this one.
+    size_t of_others = 0;               // Of any other pool that they have not seen alive beside this one.
+    std::optional<Identity> on_disks;   // The other pool whose replicas most of those without one have found.
+
+    // This ledger may have been theirs, or be in the place of theirs by mistake.
+    bool disputed() const { return of_others > 0 || on_disks; }
 
     // This server's answers would be wrong for the clients of the nodes.
     bool disowned() const {
@@ -43,7 +48,9 @@ class Reception {
  private:
   struct Peer {
     Identity pool;
+    Identity on_disks;
     bool orphaned = false;
+    bool stranger = false;
     uint64_t stance_to = 0;
     wire::NodeHeartbeat::Stance stance = wire::NodeHeartbeat::UNDECIDED;
 

@@ -71,6 +71,22 @@ void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
   map.mutable_departed()->MergeFrom(earlier.members());
 }
 
+bool LacksSettingsOf(const wire::PoolMap& map, const wire::PoolMap& known) {
+  if (!known.has_settings()) return false;
+  if (!map.has_settings()) return true;
+  return map.settings_lost() &&
+         (map.pool_id() == known.pool_id() ? map.founding() != known.founding() : !map.settled());
+}
+
+void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known) {
+  const wire::PoolMap since = map;
+  InheritSettings(map, known);
+  for (const Settings::Quota& quota : since.settings().quotas())
+    SetQuota(map, quota.name_space(), quota.bytes());
+  for (const wire::Member& member : since.members()) TakeDepartedPlace(map, member);
+  map.set_settings_lost(false);
+}
+
 void NoteDeparture(wire::PoolMap& map, const wire::Member& member) { *map.add_departed() = member; }
 
 // One with the same wishes may stand in for a server at another address, since that silences nobody.

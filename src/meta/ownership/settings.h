@@ -31,6 +31,12 @@ void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes)
 // For a pool that replaces `earlier`, whose servers keep their say.
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier);
 
+// Whether `map` has lost, in a wipe, the settings of the `known` one. Whoever joined it first may have
+// started since, and know none.
+bool LacksSettingsOf(const wire::PoolMap& map, const wire::PoolMap& known);
+// Quotas that have been set since stay as they are.
+void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known);
+
 void NoteDeparture(wire::PoolMap& map, const wire::PoolMap::Member& member);
 void TakeDepartedPlace(wire::PoolMap& map, const wire::PoolMap::Member& newcomer);
 

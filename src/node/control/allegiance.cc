@@ -20,6 +20,7 @@ constexpr size_t kMaxRemembered = 256;
 Allegiance::Allegiance(const kept::Allegiance& saved)
     : pool_id_(saved.pool_id()),
       generation_(saved.generation()),
+      founding_(saved.founding()),
       alive_at_(Duration(saved.alive_at_ns())),
       left_(saved.left().begin(), saved.left().end()) {
   for (const auto& ledger : saved.ledgers())
@@ -31,6 +32,7 @@ kept::Allegiance Allegiance::Save() const {
   kept::Allegiance saved;
   saved.set_pool_id(pool_id_);
   saved.set_generation(generation_);
+  saved.set_founding(founding_);
   saved.set_alive_at_ns(alive_at_.time_since_epoch().count());
   saved.mutable_left()->Assign(left_.begin(), left_.end());
   for (const auto& [server, addresses] : ledger_) {
@@ -48,6 +50,11 @@ bool Allegiance::IsOrphanTo(const wire::MetaHeartbeat& heartbeat, Time now) cons
   const auto other = others_.find(heartbeat.pool_id());
   return pool_id_ != 0 && now > std::max(alive_at_, answered_at_) + kSilenceLimit && other != others_.end() &&
          !other->second.stranger;
+}
+
+bool Allegiance::IsStrangerTo(const wire::MetaHeartbeat& heartbeat) const {
+  const auto other = others_.find(heartbeat.pool_id());
+  return other != others_.end() && other->second.stranger;
 }
 
 void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
@@ -78,16 +85,20 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
   }
 }
 
-Allegiance::Stance Allegiance::StanceTo(const wire::MetaHeartbeat& heartbeat, Time now) const {
+Allegiance::Stance Allegiance::StanceTo(const wire::MetaHeartbeat& heartbeat, bool empty, Time now) const {
   if (pool_id_ == 0 || heartbeat.pool_id() == pool_id_)
     return IsOutranked(heartbeat.member(), now) ? wire::NodeHeartbeat::REFUSES : wire::NodeHeartbeat::WILLING;
 
   const auto other = others_.find(heartbeat.pool_id());
   if (other == others_.end()) return wire::NodeHeartbeat::UNDECIDED;
   if (!HasSameLedger(heartbeat) || other->second.stranger) return wire::NodeHeartbeat::REFUSES;
-  if (heartbeat.generation() > generation_)
+  // A server may have founded it again on a stale node's word, and a pool that no operator made has no date.
+  const bool later = generation_ > 0 ? heartbeat.generation() > generation_ : IsOrdered(heartbeat);
+  const bool unranked =
+      (generation_ == 0 || heartbeat.generation() == 0) && !left_.contains(heartbeat.pool_id());
+  if (later || (unranked && empty && heartbeat.nodes_served() > 0 && IsOrphanTo(heartbeat, now)))
     return now < alive_at_ + kOverAfter ? wire::NodeHeartbeat::UNDECIDED : wire::NodeHeartbeat::WILLING;
-  if (heartbeat.generation() == generation_ || !IsOrphanTo(heartbeat, now))
+  if (heartbeat.generation() >= generation_ || !IsOrphanTo(heartbeat, now))
     return wire::NodeHeartbeat::REFUSES;
   return left_.contains(heartbeat.pool_id()) ? wire::NodeHeartbeat::HAS_LEFT
                                              : wire::NodeHeartbeat::SUPERSEDES;
@@ -127,7 +138,7 @@ bool Allegiance::IsOutranked(uint64_t member, Time now) const {
 
 void Allegiance::Join(const wire::MetaHeartbeat& heartbeat, Time now) {
   ledger_.clear();
-  if (pool_id_ != 0) left_.insert(pool_id_);
+  if (pool_id_ != 0 && heartbeat.generation() > generation_) left_.insert(pool_id_);
   pool_id_ = heartbeat.pool_id();
   generation_ = heartbeat.generation();
   others_.erase(pool_id_);
@@ -143,6 +154,7 @@ bool Allegiance::HasSameLedger(const wire::MetaHeartbeat& heartbeat) const {
 
 // A server lists itself first, and then the pool's other members.
 void Allegiance::NoteLedger(const wire::MetaHeartbeat& heartbeat) {
+  founding_ = heartbeat.founding();
   if (heartbeat.metas().empty()) return;
   std::erase_if(ledger_, [&](const auto& of_server) {
     return std::ranges::count(heartbeat.metas(), of_server.first) == 0;

@@ -1,9 +1,10 @@
 // Which pool a node belongs to, and which meta servers it would obey.
 //
 // It drops everything only for a pool that an operator has founded in place of its own: later, in the same
-// ledger, and never alive beside it. Any other pool is a stranger's, most likely that of a server with a
-// wrong --ledger. Servers of its own pool that do not know of each other have copies of one ledger, and it
-// obeys only those that have more of the nodes.
+// ledger, and never alive beside it. It goes over to one that a server has founded only if it has nothing to
+// drop. Any other pool is a stranger's, most likely that of a server with a wrong --ledger. Servers of its
+// own pool that do not know of each other have copies of one ledger, and it obeys only those that have more
+// of the nodes.
 #pragma once
 
 #include <map>
@@ -15,6 +16,12 @@
 #include "wire/messages.pb.h"
 
 namespace rangewell::node {
+
+// Whether an operator's `init` wrote that pool's map. No other is an order to give up objects.
+template <typename Pool>
+bool IsOrdered(const Pool& pool) {
+  return pool.generation() > 0 && pool.founding() == 0;
+}
 
 class Allegiance {
  public:
@@ -30,10 +37,12 @@ class Allegiance {
   // the pool still answers, since the ledger may only be away, nor if it has had another pool beside this
   // one.
   bool IsOrphanTo(const wire::MetaHeartbeat& heartbeat, Time now) const;
+  // Whether it has seen its pool alive beside that server's.
+  bool IsStrangerTo(const wire::MetaHeartbeat& heartbeat) const;
 
   void Heard(const wire::MetaHeartbeat& heartbeat, Time now);
-  // Towards the server whose latest heartbeat this is.
-  Stance StanceTo(const wire::MetaHeartbeat& heartbeat, Time now) const;
+  // Towards the server whose latest heartbeat this is. An `empty` node has no replica.
+  Stance StanceTo(const wire::MetaHeartbeat& heartbeat, bool empty, Time now) const;
   void Join(const wire::MetaHeartbeat& heartbeat, Time now);
 
  private:
@@ -66,13 +75,14 @@ class Allegiance {
 
   uint64_t pool_id_ = 0;
   uint64_t generation_ = 0;
+  uint64_t founding_ = 0;
   // The hashes of its ledger's addresses, by the server that has them now. A former one may be anybody's.
   std::map<std::string, std::set<uint64_t>> ledger_;
   Time alive_at_ = kLongAgo;            // A server of the pool has been confirmed at this time or later.
   Time answered_at_ = kLongAgo;         // One has answered then, confirmed or not.
   std::map<uint64_t, Server> servers_;  // By their ids as members.
   std::map<uint64_t, OtherPool> others_;
-  std::set<uint64_t> left_;  // The pools that it was in before.
+  std::set<uint64_t> left_;  // The earlier pools that it was in.
 };
 
 }  // namespace rangewell::node

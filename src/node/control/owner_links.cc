@@ -255,6 +255,13 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_generation(allegiance_.generation());
   heartbeat.set_shard_count(static_cast<uint32_t>(shards_.size()));
   heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()));
+  heartbeat.set_stranger(allegiance_.IsStrangerTo(link.heartbeat));
+  if (const kept::Control* found = disk_labels_ ? disk_labels_->FullestFound() : nullptr) {
+    heartbeat.set_disks_pool_id(found->allegiance().pool_id());
+    heartbeat.set_disks_generation(found->allegiance().generation());
+    heartbeat.set_disks_shard_count(found->shards_size());
+  }
+  if (disk_labels_) heartbeat.set_held_replicas(disk_labels_->held_replicas());
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
   heartbeat.set_choosing(choosing_);
   heartbeat.set_stance_to(link.told.first);
@@ -324,13 +331,14 @@ void OwnerLinks::Choose() {
 }
 
 void OwnerLinks::TakeStance(Link& link) {
-  const std::pair told(link.heartbeat.pool_id(), allegiance_.StanceTo(link.heartbeat, loop_.Now()));
+  const std::pair told(link.heartbeat.pool_id(),
+                       allegiance_.StanceTo(link.heartbeat, IsEmpty(), loop_.Now()));
   if (std::exchange(link.told, told) == told || told.first == 0) return;
   if (told.second >= wire::NodeHeartbeat::REFUSES) {
     spdlog::error(
         "the meta server {} is of another pool, or has an old copy of the ledger, and is ignored: mend its "
         "--ledger, or this node's --pool. To "
-        "move this node to that pool, without its objects, restart it",
+        "move this node to that pool, without its objects, stop it with SIGINT and start it again",
         link.address);
   }
   SendHeartbeat(link);
@@ -481,16 +489,23 @@ void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> 
 
 void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   if (allegiance_.pool_id() != 0) {
-    spdlog::warn("an operator has founded a new pool in place of this node's: dropping every object");
+    spdlog::warn(IsEmpty()
+                     ? "a new pool has taken the place of this node's"
+                     : "an operator has founded a new pool in place of this node's: dropping every object");
     DropEverything();
   }
   allegiance_.Join(heartbeat, loop_.Now());
   const auto inherited =
-      disk_labels_ ? disk_labels_->Inherit(heartbeat.pool_id(), static_cast<int>(heartbeat.shard_count()))
+      disk_labels_ ? disk_labels_->Inherit(allegiance_.Save(), static_cast<int>(heartbeat.shard_count()))
                    : std::nullopt;
   shards_ = inherited ? ShardTable(*inherited, /*damaged=*/false) : ShardTable(heartbeat.shard_count());
   store_.SetShardCount(shards_.size());
   Choose();
+}
+
+bool OwnerLinks::IsEmpty() const {
+  const StoreStats stats = store_.stats();
+  return stats.replicas + stats.unpublished == 0;
 }
 
 void OwnerLinks::DropEverything() {
@@ -504,15 +519,17 @@ void OwnerLinks::DropEverything() {
 }
 
 // A restart with another --pool is how an operator moves a node. But a server that does not answer may be of
-// its own pool, and the one that does may have the wrong ledger.
+// its own pool, and the one that does may have the wrong ledger, or an empty one.
 void OwnerLinks::MoveIfOnlyStrangersAnswer() {
   const auto is_stranger = [&](const std::string& address) {
     const Link& link = links_.at(address);
-    return link.channel && link.told.second == wire::NodeHeartbeat::REFUSES;
+    return link.channel && link.told.second == wire::NodeHeartbeat::REFUSES &&
+           (IsOrdered(link.heartbeat) || (link.heartbeat.nodes_served() > 0 && IsEmpty()));
   };
   const size_t strangers = std::ranges::count_if(config_.metas, is_stranger);
   const Duration patience = strangers == config_.metas.size() ? kLease : kForgetMetaAfter;
-  if (strangers == 0 || loop_.Now() < resumed_ + patience) return;
+  strangers_since_ = strangers > 0 ? std::min(strangers_since_, loop_.Now()) : kNever;
+  if (loop_.Now() - patience < strangers_since_) return;
   spdlog::warn("the objects that this node kept are of another pool than its --pool: dropping them all");
   DropEverything();
   allegiance_ = {};

@@ -92,6 +92,7 @@ class OwnerLinks {
   std::vector<Link*> SendLosses();  // Says to whom.
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
+  bool IsEmpty() const;
   void DropEverything();
   void MoveIfOnlyStrangersAnswer();
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
@@ -115,7 +116,8 @@ class OwnerLinks {
 
   Incarnation incarnation_;
   Time started_;
-  Time resumed_ = kNever;  // Until it has heard a server of the pool that its predecessor was in.
+  Time resumed_ = kNever;          // Until it has heard a server of the pool that its predecessor was in.
+  Time strangers_since_ = kNever;  // Meanwhile: since when another pool's servers have answered.
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
   bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/control/allegiance.h"
 #include "node/store_disk.h"
 #include "wire/fields.h"
 
@@ -97,14 +98,23 @@ void DiskLabels::EndRecovery() {
   std::exchange(on_recovered_, nullptr)();
 }
 
-void DiskLabels::TakeFound(uint64_t pool_id, int shard_count) {
+const kept::Control* DiskLabels::FullestFound() const {
+  const auto fullest = std::ranges::max_element(found_, {}, &Found::replicas);
+  return fullest != found_.end() && fullest->replicas > 0 ? &fullest->control : nullptr;
+}
+
+void DiskLabels::TakeFound(const kept::Allegiance& pool, int shard_count) {
   taken_.clear();
+  if (IsOrdered(pool)) unvouched_ = {};
   for (Found& found : std::exchange(found_, {})) {
     if (found.replicas == 0) continue;
-    if (found.control.allegiance().pool_id() == pool_id && found.control.shards_size() == shard_count) {
+    found.held = IsUnvouched(found.control, pool);
+    if (found.held) unvouched_.Add(*found.log, found.control, disk_.LiveOn(*found.log), found.replicas);
+    if (found.control.allegiance().pool_id() == pool.pool_id() &&
+        found.control.shards_size() == shard_count) {
       taken_.push_back(std::move(found));
     } else {
-      WarnOfAnotherPool(found.replicas, *found.log);
+      if (!found.held) WarnOfAnotherPool(found.replicas, *found.log);
       disk_.Disown(*found.log);
     }
   }
@@ -113,7 +123,7 @@ void DiskLabels::TakeFound(uint64_t pool_id, int shard_count) {
 std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   first_number_ = std::max(first_number_, kept.last_label() + 1);
   next_label_ = loop_.Now();
-  TakeFound(kept.allegiance().pool_id(), kept.shards_size());
+  TakeFound(kept.allegiance(), kept.shards_size());
   std::optional<kept::Control> joined;
   for (Found& found : taken_) {
     for (int i = 0; i < kept.shards_size(); ++i) {
@@ -127,9 +137,9 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   return joined;
 }
 
-std::optional<kept::Control> DiskLabels::Inherit(uint64_t pool_id, int shard_count) {
+std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, int shard_count) {
   next_label_ = loop_.Now() + kHeartbeatInterval;
-  TakeFound(pool_id, shard_count);
+  TakeFound(pool, shard_count);
   if (taken_.empty()) return std::nullopt;
   kept::Control inherited;
   for (int i = 0; i < shard_count; ++i) {
@@ -148,7 +158,7 @@ void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
   for (Found& found : taken_) {
     kept::Shard& label = *found.control.mutable_shards(static_cast<int>(shard));
     if (!label.from_disk() || LastLeaseOf(label) >= oldest_label) continue;
-    if (!std::exchange(found.refused, true)) {
+    if (!found.held && !std::exchange(found.refused, true)) {
       spdlog::warn(
           "dropping replicas on {}, since the pool no longer knows which changes that disk has missed",
           found.log->name());
@@ -175,15 +185,16 @@ void DiskLabels::Tick() {
   if (on_recovered_ && !scanning) EndRecovery();
   CountHeld();
   if (last_number_ != 0) ReportOldest();
-  const bool saved =
-      std::ranges::any_of(logs_, [](auto* log) { return log->has_unlabelled() && !log->away(); });
+  const bool saved = unvouched_.replicas() > 0 || std::ranges::any_of(logs_, [](auto* log) {
+                       return log->has_unlabelled() && !log->away();
+                     });
   if (loop_.Now() + (saved ? kLabelEvery - kLabelSavesEvery : 0s) >= next_label_) Write();
 }
 
 void DiskLabels::Watch(Drive& drive, Duration still) {
   storage::DiskLog& log = *drive.log;
   if (std::optional<storage::Scanned> late = disk_.TakeLateScan(log)) {
-    drive.held = Held{.listings = std::move(late->listings)};
+    drive.held = Held{.listings = std::move(late->listings), .live = std::move(late->label->live)};
     if (!drive.held->control.ParseFromString(late->label->control)) drive.held->control.Clear();
   }
   const bool newly_held = !drive.held && still >= kHeldAfter;
@@ -207,8 +218,10 @@ void DiskLabels::TakeBack(Drive& drive) {
   kept::Control joined = hooks_.control();
   Held held = *std::exchange(drive.held, std::nullopt);
   if (held.listings.empty()) return log.EndReturn();
+  const bool unvouched = held.live && IsUnvouched(held.control, joined.allegiance());
+  if (unvouched) unvouched_.Add(log, held.control, std::move(*held.live), held.listings.size());
   if (!AreOfOnePool(held.control, joined)) {
-    WarnOfAnotherPool(held.listings.size(), log);
+    if (!unvouched) WarnOfAnotherPool(held.listings.size(), log);
     return log.EndReturn();
   }
   spdlog::info("taking back the {} replicas that were held on {}", held.listings.size(), log.name());
@@ -220,7 +233,8 @@ void DiskLabels::TakeBack(Drive& drive) {
     held.control.mutable_shards(i)->set_from_disk(true);
     Merge(*joined.mutable_shards(i), held.control.shards(i));
   }
-  taken_.push_back({&log, std::move(held.control), held.listings.size()});
+  taken_.push_back(
+      {.log = &log, .control = std::move(held.control), .replicas = held.listings.size(), .held = unvouched});
   hooks_.rejoin(joined);
   log.BeginReturn();
   disk_.Readmit(log, std::move(held.listings));
@@ -252,7 +266,8 @@ void DiskLabels::Write() {
   for (Drive& drive : drives_) {
     if (drive.log->away()) continue;
     kept::Control label = LabelFor(*drive.log, control);
-    disk_.WriteLabel(*drive.log, last_number_, label.SerializeAsString());
+    if (!unvouched_.Relabel(*drive.log, last_number_, control))
+      disk_.WriteLabel(*drive.log, last_number_, label.SerializeAsString());
     for (kept::Shard& shard : *label.mutable_shards()) shard.clear_mark();
     // One that takes no labels need hold nothing back if nothing rests on its last.
     if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.durable = label;

@@ -11,6 +11,7 @@
 
 #include "io/loop.h"
 #include "node/restart/kept.pb.h"
+#include "node/restart/unvouched_drives.h"
 #include "node/store.h"
 #include "storage/disk/format.h"
 
@@ -38,7 +39,10 @@ class DiskLabels {
   // that its shards must have instead, if a drive is not as the predecessor left it.
   std::optional<kept::Control> Resume(const kept::Control& kept);
   // For any other, as it joins its first pool. Gives the state that its shards inherit, if any.
-  std::optional<kept::Control> Inherit(uint64_t pool_id, int shard_count);
+  std::optional<kept::Control> Inherit(const kept::Allegiance& pool, int shard_count);
+  // Until then: the label of the drive that has most replicas, or null if none has any.
+  const kept::Control* FullestFound() const;
+  size_t held_replicas() const { return unvouched_.replicas(); }
   // Drops what the drives with an older label have brought of the shard.
   void Judge(uint32_t shard, Stamp oldest_label);
   bool Believes(uint32_t shard, const Version& version) const;  // Whether it is on one of the others.
@@ -54,11 +58,13 @@ class DiskLabels {
     size_t replicas = 0;
     bool kept = false;     // As in storage::Scanned.
     bool refused = false;  // In any shard.
+    bool held = false;     // As in UnvouchedDrives.
   };
 
   struct Held {
     kept::Control control;
     std::vector<storage::Listing> listings = {};
+    std::optional<storage::LiveSet> live = {};  // If they are from a late scan.
   };
   struct Drive {
     storage::DiskLog* log = nullptr;
@@ -74,7 +80,7 @@ class DiskLabels {
   void CountHeld();
   kept::Control LabelFor(const storage::DiskLog& log, kept::Control control) const;
   void EndRecovery();
-  void TakeFound(uint64_t pool_id, int shard_count);
+  void TakeFound(const kept::Allegiance& pool, int shard_count);
   void Write();
   void ReportOldest();
   void AwaitLast(std::vector<storage::DiskLog*> awaited, std::function<void(bool)> done, Time until);
@@ -90,6 +96,7 @@ class DiskLabels {
   std::vector<Found> found_;
   // Those of this pool. Where one's control says `from_disk`, its replicas rest on that label.
   std::vector<Found> taken_;
+  UnvouchedDrives unvouched_;
   uint64_t first_number_ = 1;
   uint64_t last_number_ = 0;
   Time next_label_ = kNever;  // Even if nothing is saved.

@@ -128,6 +128,11 @@ void Store::Disk::WriteLabel(DiskLog& log, uint64_t number, const std::string& c
   });
 }
 
+storage::LiveSet Store::Disk::LiveOn(const DiskLog& log) {
+  std::lock_guard lock(store_.mutex_);
+  return tier_.LiveOn(log);
+}
+
 std::optional<storage::Scanned> Store::Disk::TakeLateScan(const DiskLog& log) {
   std::lock_guard lock(store_.mutex_);
   auto late = late_scans_.extract(&log);
@@ -172,6 +177,8 @@ std::vector<storage::KeptLabel> Store::Disk::LabelsToKeep() {
   std::lock_guard lock(store_.mutex_);
   std::vector<storage::KeptLabel> labels;
   for (const DiskLog* log : tier_.logs()) {
+    // Its own label may name replicas that are held.
+    if (log->segments_of_this_run() == 0 && tier_.OldestOn(log) == nullptr) continue;
     if (auto label = log->LabelToKeep(tier_.LiveOn(*log), tier_.UsedOn(*log)))
       labels.push_back(std::move(*label));
   }

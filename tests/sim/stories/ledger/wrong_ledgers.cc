@@ -407,7 +407,7 @@ TEST_P(LedgerStory, ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects) {
 }
 
 // The other nodes have restarted, so the servers find nobody who remembers the pool, and found another.
-TEST_P(LedgerStory, ANodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThemOnceItRestarts) {
+TEST_P(LedgerStory, AnEmptyNodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThem) {
   Begin();
   Program& sleeper = sim->nodes()[0];
   sim->Pause(sleeper);
@@ -419,8 +419,6 @@ TEST_P(LedgerStory, ANodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThemO
   sim->Resume(sleeper);
   sim->RunFor(20s);
   EXPECT_CODE(Read("k", 1), kOk);
-  Restart(sleeper);
-  sim->RunFor(3s);
   EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
 }
 

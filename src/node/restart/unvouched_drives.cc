@@ -1,0 +1,61 @@
+#include "node/restart/unvouched_drives.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "node/control/allegiance.h"
+
+namespace rangewell::node {
+namespace {
+
+// The label's own ledger knows nothing of a change that is made meanwhile. The mark will show it that.
+void WitnessChanges(kept::Control& label, const kept::Control& now) {
+  if (label.allegiance().pool_id() != now.allegiance().pool_id() || label.shards_size() != now.shards_size())
+    return;
+  for (int i = 0; i < label.shards_size(); ++i) {
+    kept::Shard& shard = *label.mutable_shards(i);
+    if (now.shards(i).mark().floor().epoch() <= shard.last_lease().epoch()) continue;
+    shard.set_epoch(now.shards(i).epoch());
+    shard.set_term(now.shards(i).term());
+    *shard.mutable_mark() = now.shards(i).mark();
+  }
+}
+
+}  // namespace
+
+bool IsUnvouched(const kept::Control& label, const kept::Allegiance& pool) {
+  const kept::Allegiance& labelled = label.allegiance();
+  return !IsOrdered(pool) && (labelled.pool_id() != pool.pool_id() || labelled.founding() != pool.founding());
+}
+
+void UnvouchedDrives::Add(storage::DiskLog& log, kept::Control control, storage::LiveSet live,
+                          size_t replicas) {
+  spdlog::warn(
+      "holding the {} replicas on {} until their room is needed, since this ledger is not the one that they "
+      "were saved under. If that still exists, stop every node with SIGINT, restart the meta servers on it, "
+      "and start the nodes",
+      replicas, log.name());
+  held_.push_back({&log, std::move(control), std::move(live), replicas});
+}
+
+bool UnvouchedDrives::Relabel(storage::DiskLog& log, uint64_t number, const kept::Control& now) {
+  const auto held = std::ranges::find(held_, &log, &Held::log);
+  if (held == held_.end()) return false;
+  if (log.segments_of_this_run() > 0) {
+    spdlog::warn("evicting the {} replicas that were held on {}, to make room", held->replicas, log.name());
+    held_.erase(held);
+    return false;
+  }
+  WitnessChanges(held->control, now);
+  log.WriteLabel([&] { return storage::Label{number, held->control.SerializeAsString(), held->live}; });
+  return true;
+}
+
+size_t UnvouchedDrives::replicas() const {
+  size_t count = 0;
+  for (const Held& held : held_) count += held.replicas;
+  return count;
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,222 @@
+// Meta servers that find an empty ledger found a pool by themselves. That costs no node its objects.
+#include <ranges>
+
+#include "meta/ownership/settings.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class EmptyLedger : public Story {
+ protected:
+  // Leaves "k" on the disk of the only node. There is one shard.
+  void BeginWithADisk() {
+    Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = 1, .node_memory = 2 << 20, .drives = 1});
+    for (Medium& medium : first().media) medium.one_write_fails_in = 0;
+    Put("k");
+    version = Latest("k").version;
+    Fill("earlier", [&] { return !first().node->store().Peek(version); });
+    ASSERT_TRUE(first().Holds(version));
+    sim->RunFor(7s);  // For the label.
+  }
+
+  void Fill(const std::string& prefix, const std::function<bool()>& enough) {
+    for (int i = 0; i < 100 && !enough(); ++i, sim->RunFor(100ms)) Put(prefix + std::to_string(i));
+    ASSERT_TRUE(enough());
+  }
+
+  // Every server fails, and starts again with this in the ledger. Gives what was there.
+  LedgerService::Contents RebootWith(LedgerService::Contents contents) {
+    for (Program& node : sim->nodes()) sim->Kill(node);
+    for (Program& meta : sim->metas()) sim->Kill(meta);
+    LedgerService::Contents before = sim->ledger().contents();
+    sim->ReplaceLedger(std::move(contents));
+    for (Program& meta : sim->metas()) sim->Start(meta);
+    for (Program& node : sim->nodes()) sim->Start(node);
+    return before;
+  }
+
+  uint64_t HeldReplicas() {
+    uint64_t held = 0;
+    const wire::Description description = sim->metas()[0].meta->Describe();
+    for (const auto& node : description.nodes()) held += node.up() ? node.heartbeat().held_replicas() : 0;
+    return held;
+  }
+
+  // Once every server has restarted, nothing says that an operator had founded the pool.
+  void BeginSelfFounded() {
+    Begin();
+    sim->truth().PoolReplaced();
+    RebootWith({});
+    sim->AwaitServing();
+    ASSERT_EQ(sim->Map().generation(), 0U);
+  }
+
+  // Only the first node remembers the pool, and it sleeps until the others serve in a new one.
+  void FoundAnotherPoolWithoutTheHolder() {
+    Put("k", /*replicas=*/4);
+    version = Latest("k").version;
+    sim->Pause(first());
+    sim->ReplaceLedger({});
+    RestartMetas();
+    for (Program& node : sim->nodes() | std::views::drop(1)) Restart(node);
+    ASSERT_TRUE(Put("new").yes);
+    sim->Resume(first());
+    sim->RunFor(20s);
+  }
+
+  Program& first() { return sim->nodes()[0]; }
+
+  Version version;
+};
+
+INSTANTIATE_TEST_SUITE_P(, EmptyLedger, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(EmptyLedger, NewNodesAreServedWithNoInit) {
+  BeginSelfFounded();
+  EXPECT_TRUE(Put("k", /*replicas=*/4).yes);
+}
+
+// With the later seeds the servers give up waiting, and serve without the disk.
+TEST_P(EmptyLedger, ALedgerThatIsMountedLateAfterARebootCostsNoDisk) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = RebootWith({});
+  sim->RunFor(GetParam() > 2 ? 90s : 20s);
+  EXPECT_EQ(HeldReplicas() > 0, GetParam() > 2);
+  EXPECT_FALSE(Read("k").ok());
+  if (GetParam() == 4) {
+    sim->StopToRestart(first());
+    Until([&] { return first().paused(); });
+    sim->Resume(first());
+    sim->RunFor(10s);
+  }
+  RebootWith(unmounted);
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+}
+
+TEST_P(EmptyLedger, AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = RebootWith({});
+  sim->AwaitServing();
+  ASSERT_TRUE(GetParam() % 2 == 0 ? Remove("k").ok() : sim->Await(sim->Put(0, "k", kSize, 30s)).yes);
+  sim->RunFor(2s);
+  ASSERT_GT(HeldReplicas(), 0U);
+  RebootWith(unmounted);
+  EXPECT_CODE(Read("k", 1, 30s), kMiss);
+}
+
+TEST_P(EmptyLedger, AHeldDiskIsUsedOnceItsRoomIsNeeded) {
+  BeginWithADisk();
+  RebootWith({});
+  sim->AwaitServing();
+  ASSERT_GT(HeldReplicas(), 0U);
+  ASSERT_TRUE(sim->Await(sim->Put(0, "new", kSize, 30s)).yes);
+  Fill("later", [&] { return !first().node->store().Peek(Latest("new").version); });
+  sim->RunFor(7s);
+  EXPECT_EQ(HeldReplicas(), 0U);
+  Restart(first());
+  EXPECT_CODE(Read("new", 1, 20s), kOk);
+}
+
+// The nodes have waited for their servers for longer than they would wait among strangers.
+TEST_P(EmptyLedger, KeptMemoryOutlastsServersThatStartLateOnOne) {
+  Begin();
+  Put("k");
+  for (Program& node : sim->nodes()) sim->StopToRestart(node);
+  sim->RunFor(1s);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger({});
+  sim->ledger().address = "another";
+  for (Program& node : sim->nodes()) sim->Start(node), sim->Resume(node);
+  sim->RunFor(12s);
+  RestartMetas();
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
+}
+
+// The survivor is no orphan while its old server answers, and the empty nodes outnumber it. With even seeds
+// one of the new servers does not hear it.
+TEST_P(EmptyLedger, EmptyNodesDoNotOutvoteASurvivor) {
+  Begin({.metas = 3});
+  Put("k", /*replicas=*/4);
+  const uint64_t pool = sim->Map().pool_id();
+  Program& old_server = sim->metas()[0];
+  Cut(old_server.id(), sim->ledger().place().id);
+  for (Program& meta : sim->metas() | std::views::drop(1)) Cut(old_server, meta), sim->Kill(meta);
+  for (Program& node : sim->nodes() | std::views::drop(1)) Cut(old_server, node), sim->Kill(node);
+  if (GetParam() % 2 == 0) Cut(first(), sim->metas()[2]);
+  sim->RunFor(5s);
+  sim->ReplaceLedger({});
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  for (Program& node : sim->nodes()) sim->Start(node);
+  sim->RunFor(40s);
+  Restart(old_server);
+  Heal();
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+}
+
+TEST_P(EmptyLedger, AnEmptyNodeThatComesAMomentBeforeTheOthersBeginsNoPool) {
+  Begin();
+  Put("k", /*replicas=*/4);
+  for (Program& node : sim->nodes()) CutFromMetas(node);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(20s);
+  sim->AddNode();
+  sim->RunFor(GetParam() * 300ms);
+  Heal();
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
+}
+
+// The pool that an operator once made looks later than any that a server has founded.
+TEST_P(EmptyLedger, APoolThatIsFoundedAgainOnAStaleNodesWordEmptiesNoOtherNode) {
+  Begin();
+  FoundAnotherPoolWithoutTheHolder();
+  const std::vector<Program*> holders = Holders("new");
+  for (Program& node : sim->nodes() | std::views::drop(1)) sim->Pause(node);
+  const LedgerService::Contents later = sim->ledger().contents();
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(20s);
+  ASSERT_GT(sim->Map().generation(), 0U);
+  for (Program* holder : holders) sim->Resume(*holder);
+  sim->RunFor(20s);
+  EXPECT_EQ(Holders("new"), holders);
+  sim->RestoreLedger({});
+}
+
+// A known issue. The new pool has made changes of which no log will tell the holder, and calls "k" a miss.
+TEST_P(EmptyLedger, AHolderThatComesAfterANewPoolHasServedKeepsItsObjectsButStillStaysOut) {
+  Begin();
+  FoundAnotherPoolWithoutTheHolder();
+  EXPECT_TRUE(first().Holds(version));
+  EXPECT_EQ(sim->metas()[0].meta->Describe().nodes_kept_out(), 1U);
+  Restart(first());
+}
+
+// The server that has restarted knows no settings, and is the first to reach the ledger.
+TEST_P(EmptyLedger, SettingsThatARunningServerKnowsOutliveAWipe) {
+  GetParam() % 2 == 0 ? Begin() : BeginSelfFounded();
+  const auto quota = [&] { return meta::QuotaOf(sim->Map(), "tenant"); };
+  Program &running = sim->metas()[0], &restarted = sim->metas()[1];
+  Client(0).process->After(
+      0s, [&] { Client(0).client->SetQuotaAsync("tenant", 1 << 20, 10s, [](const Status&) {}); });
+  Until([&] { return quota() > 0; });
+  sim->RunFor(1s);
+  for (int wipes = 0; wipes < 2; ++wipes) {
+    Cut(running.id(), sim->ledger().place().id);
+    if (GetParam() > 2) sim->Pause(running);  // The other then founds the pool again by itself.
+    sim->ReplaceLedger({});
+    sim->set_shedding(false);
+    Restart(restarted);
+    sim->RunFor(GetParam() > 2 ? 10s : 1s);
+    sim->Resume(running);
+    Heal();
+    sim->RunFor(20s);
+    EXPECT_EQ(quota(), 1U << 20);
+    EXPECT_TRUE(wire::Sheds(sim->Map()));
+  }
+}
+
+}  // namespace
+}  // namespace rangewell::sim
