@@ -346,6 +346,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [empty-ledger-took-kept-memory.md](bugs/empty-ledger-took-kept-memory.md): A server on an empty ledger made nodes drop their kept memory
 - [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
+- [lifted-quota-returned.md](bugs/lifted-quota-returned.md): After a wipe, a server that had been paused put a lifted quota back
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process

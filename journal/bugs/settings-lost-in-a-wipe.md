@@ -11,4 +11,4 @@ Having the founder write them was not enough, since the restarted server may be 
 
 **Tests.** `SettingsThatARunningServerKnowsOutliveAWipe` fails on all four seeds without the fix. It wipes twice, with and without `init`. The tester's script shows no harm in six wipes.
 
-**Cost.** None in a pool that is not wiped. If two running servers remember different settings, as when one was paused, the first to reach the ledger wins.
+**Cost.** None in a pool that is not wiped. This fix alone let the first server that knew any settings win, [even with old ones](lifted-quota-returned.md).

@@ -65,7 +65,7 @@ void Server::FollowMap() {
 
 wire::PoolMap Server::PublicMap() const {
   wire::PoolMap map = membership_->map();
-  if (map.has_settings()) map.mutable_settings()->clear_quotas();
+  if (map.has_settings()) map.mutable_settings()->clear_quotas(), map.mutable_settings()->clear_set_since();
   return map;
 }
 

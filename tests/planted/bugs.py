@@ -960,8 +960,14 @@ BUGS = [
     Bug(
         "an empty ledger: the first server to join decides its settings",
         "src/meta/ownership/settings.cc",
-        "return map.settings_lost() &&",
-        "return false &&",
+        "return (map.settings_lost() || outdated) &&",
+        "return outdated &&",
+    ),
+    Bug(
+        "an empty ledger: a paused server puts a lifted quota back",
+        "src/meta/ownership/settings.cc",
+        "return (map.settings_lost() || outdated) &&",
+        "return (map.settings_lost() || (outdated && false)) &&",
     ),
     Bug(
         "disks: kept memory takes any disk",

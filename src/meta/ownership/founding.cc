@@ -21,6 +21,7 @@ ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground 
   map.set_generation(pool.generation);
   map.set_founding(founding);
   map.set_settings_lost(old.map ? old.map->settings_lost() : ground != Ground::kJustCreated);
+  map.set_restored_from(old.map ? old.map->restored_from() : 0);
   map.set_version(1);
   map.set_settled(ground == Ground::kJustCreated || ground == Ground::kWiped);
   for (uint32_t i = 0; i < pool.shards; ++i) map.add_shards()->set_logged(ground == Ground::kWiped);

@@ -177,7 +177,7 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
     spdlog::warn("release 0.1.0 has served this pool meanwhile, so it begins again with an empty cache");
     const Identity pool{loop_.Random() | 1, stored.map->generation() + 1,
                         static_cast<uint32_t>(stored.map->shards_size())};
-    return Swap(Founding(stored, pool, Ground::kReplace));
+    return Swap(Founding(stored, pool, Ground::kReplace, /*founding=*/0));  // As if by `init`.
   }
 
   Adopt(*stored.map);
@@ -225,6 +225,7 @@ void Membership::DistrustLedger() {
   proven_ = false;
   watches_.clear();
   logged_.clear();
+  restoring_since_ = kNever;
   StartOver();
 }
 
@@ -402,6 +403,9 @@ void Membership::Amend(const StoredMap& stored) {
   ledger::Transaction transaction{.urgent = true};
   for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
   if (LacksSettingsOf(next, last_with_settings_)) RestoreSettings(next, last_with_settings_);
+  restoring_since_ = next.restored_from() != 0 ? std::min(restoring_since_, loop_.Now()) : kNever;
+  // Puts wait that long after a wipe anyway. A server that is not back yet is among the departed.
+  if (loop_.Now() - kLeaseWait >= restoring_since_ && next.departed().empty()) EndRestoring(next);
   if (!next.settled() && MaySettle(next)) {
     next.set_settled(true);
     next.clear_settings_lost();  // It is a new pool, after all.

@@ -182,6 +182,7 @@ class Membership {
   wire::PoolMap map_;
   wire::PoolMap last_with_settings_;  // They outlast a wipe.
   std::optional<wire::QuotaCall> proposed_quota_;
+  Time restoring_since_ = kNever;
   DepartureClock departures_;
   Time pool_first_seen_;
   uint64_t revision_ = 0;

@@ -63,6 +63,12 @@ void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes)
     quota.set_bytes(limit);
   }
   settings.set_quotas_revision(settings.quotas_revision() + 1);
+  if (map.restored_from() == 0) return;
+  auto& since = *settings.mutable_set_since();
+  const auto earlier = std::ranges::find(since, name_space, &Settings::Quota::name_space);
+  Settings::Quota& noted = earlier != since.end() ? *earlier : *since.Add();
+  noted.set_name_space(name_space);
+  noted.set_bytes(bytes);
 }
 
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
@@ -74,17 +80,28 @@ void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
 bool LacksSettingsOf(const wire::PoolMap& map, const wire::PoolMap& known) {
   if (!known.has_settings()) return false;
   if (!map.has_settings()) return true;
-  return map.settings_lost() &&
+  const bool outdated = map.restored_from() != 0 && known.settings().quotas_revision() >= map.restored_from();
+  return (map.settings_lost() || outdated) &&
          (map.pool_id() == known.pool_id() ? map.founding() != known.founding() : !map.settled());
 }
 
 void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known) {
   const wire::PoolMap since = map;
   InheritSettings(map, known);
-  for (const Settings::Quota& quota : since.settings().quotas())
+  map.set_settings_lost(false);
+  map.set_restored_from(known.settings().quotas_revision() + 1);
+  Settings& settings = *map.mutable_settings();
+  settings.clear_set_since();
+  settings.set_quotas_revision(std::max(settings.quotas_revision(), since.settings().quotas_revision()));
+  for (const auto& quota :
+       since.restored_from() != 0 ? since.settings().set_since() : since.settings().quotas())
     SetQuota(map, quota.name_space(), quota.bytes());
   for (const wire::Member& member : since.members()) TakeDepartedPlace(map, member);
-  map.set_settings_lost(false);
+}
+
+void EndRestoring(wire::PoolMap& map) {
+  map.clear_restored_from();
+  map.mutable_settings()->clear_set_since();
 }
 
 void NoteDeparture(wire::PoolMap& map, const wire::Member& member) { *map.add_departed() = member; }

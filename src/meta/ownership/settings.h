@@ -32,10 +32,11 @@ void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes)
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier);
 
 // Whether `map` has lost, in a wipe, the settings of the `known` one. Whoever joined it first may have
-// started since, and know none.
+// started since and know none, or have been paused and know old ones.
 bool LacksSettingsOf(const wire::PoolMap& map, const wire::PoolMap& known);
 // Quotas that have been set since stay as they are.
 void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known);
+void EndRestoring(wire::PoolMap& map);  // Once every server has had its say.
 
 void NoteDeparture(wire::PoolMap& map, const wire::PoolMap::Member& member);
 void TakeDepartedPlace(wire::PoolMap& map, const wire::PoolMap::Member& newcomer);

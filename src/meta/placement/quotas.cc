@@ -57,7 +57,7 @@ bool Quotas::FollowMap() {
   std::map<uint64_t, Account> before = std::exchange(accounts_, {});
   bool changed = false;
   for (const auto& quota : membership_.map().settings().quotas()) {
-    if (!Enforces(quota.name_space())) continue;
+    if (!Enforces(quota.name_space()) || membership_.map().restored_from() != 0) continue;
     const uint64_t mark = MarkOfNamespace(quota.name_space());
     accounts_.insert(before.extract(mark));
     Account& account = accounts_[mark];

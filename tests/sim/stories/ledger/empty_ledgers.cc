@@ -65,6 +65,15 @@ class EmptyLedger : public Story {
     sim->RunFor(20s);
   }
 
+  uint64_t Quota(const char* name) { return meta::QuotaOf(sim->Map(), name); }
+  void SetQuota(const char* name, std::optional<uint64_t> bytes) {
+    bool done = false;
+    Client(0).process->After(0s, [&] {
+      Client(0).client->SetQuotaAsync(name, bytes, 30s, [&](const Status& status) { done = status.ok(); });
+    });
+    Until([&] { return done; });
+  }
+
   Program& first() { return sim->nodes()[0]; }
 
   Version version;
@@ -197,11 +206,8 @@ TEST_P(EmptyLedger, AHolderThatComesAfterANewPoolHasServedKeepsItsObjectsButStil
 // The server that has restarted knows no settings, and is the first to reach the ledger.
 TEST_P(EmptyLedger, SettingsThatARunningServerKnowsOutliveAWipe) {
   GetParam() % 2 == 0 ? Begin() : BeginSelfFounded();
-  const auto quota = [&] { return meta::QuotaOf(sim->Map(), "tenant"); };
   Program &running = sim->metas()[0], &restarted = sim->metas()[1];
-  Client(0).process->After(
-      0s, [&] { Client(0).client->SetQuotaAsync("tenant", 1 << 20, 10s, [](const Status&) {}); });
-  Until([&] { return quota() > 0; });
+  SetQuota("tenant", 1 << 20);
   sim->RunFor(1s);
   for (int wipes = 0; wipes < 2; ++wipes) {
     Cut(running.id(), sim->ledger().place().id);
@@ -213,9 +219,33 @@ TEST_P(EmptyLedger, SettingsThatARunningServerKnowsOutliveAWipe) {
     sim->Resume(running);
     Heal();
     sim->RunFor(20s);
-    EXPECT_EQ(quota(), 1U << 20);
+    EXPECT_EQ(Quota("tenant"), 1U << 20);
     EXPECT_TRUE(wire::Sheds(sim->Map()));
   }
+}
+
+// The server that was paused is the first to reach the ledger, and then alone for longer than changes wait.
+TEST_P(EmptyLedger, AQuotaThatWasLiftedDoesNotReturnAfterAWipe) {
+  Begin();
+  Program &stale = sim->metas()[0], &informed = sim->metas()[1];
+  for (const char* name : {kNamespace, "lifted later", "kept"}) SetQuota(name, 2 * kSize);
+  sim->RunFor(1s);
+  sim->Pause(stale);
+  SetQuota(kNamespace, std::nullopt);
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(Put(key).yes);
+  sim->Pause(informed);
+  sim->ReplaceLedger({});
+  sim->Resume(stale);
+  sim->RunFor(GetParam() * 8s);
+  SetQuota("lifted later", std::nullopt);
+  SetQuota("set later", kSize);
+  sim->Resume(informed);
+  Until([&] { return sim->Map().restored_from() == 0; });
+  sim->RunFor(3s);
+  EXPECT_EQ(Quota(kNamespace) + Quota("lifted later"), 0U);
+  EXPECT_EQ(Quota("kept"), 2 * kSize);
+  EXPECT_EQ(Quota("set later"), kSize);
+  for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
 }
 
 }  // namespace
