@@ -76,6 +76,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [review-of-changed-tests.md](review-of-changed-tests.md) | Whether each test that changed since 0.1.0 is as strict as before |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
 | [empty-ledgers.md](empty-ledgers.md) | A pool that nobody ordered destroys nothing |
+| [doubt.md](doubt.md) | Holding replicas that no log can vouch for: in the model, and not yet in the product |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |

@@ -28,7 +28,7 @@ None of those that were rejected was built.
 | Nodes with disks join a pool with a new id | That was seed 23002238: a node with kept memory came 2 s later, and was shut out. With the old id it is an absent node, for which changes leave tombstones |
 | Serve the disks once the pool is founded again | A label may be 5 s old, and the tombstones of those seconds are only in the missing ledger |
 | Hold the disk, and write nothing to it | The old ledger, once back, would serve what had been removed or replaced meanwhile. `AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile` shows that |
-| Keep held replicas in the store, hidden, and evict them one by one | A drive would mix two foundings' replicas under one label, which needs a new format. It belongs with the later steps |
+| Keep held replicas in the store, hidden, and evict them one by one | A drive would mix two foundings' replicas under one label, which needs a new format. It belongs with [the later steps](doubt.md) |
 | A new pool gives way to a node that comes late, if it has changed nothing | That node may have missed a remove whose witnesses have all restarted. It would turn a miss into a wrong answer |
 | A running node joins with its memory hidden | No evidence can ever come that would admit those replicas, and joining takes away the operator's choice of the old pool |
 
@@ -47,7 +47,7 @@ The 30 s is a guess. It covers the volume that was reported 20 s late, and keeps
 ## What is left
 
 - **A running holder that comes after a new pool has begun stays out,** and its objects are misses. Two runs look alike to both pools. In one, the holder slept through nothing but the wipe. In the other it also slept through a remove, whose witnesses have restarted.
-  The first must be served and the second must not. The pool could still use that node's memory, once the store can hold single replicas.
+  The first must be served and the second must not. The pool could still use that node's memory, once the store can [hold single replicas](doubt.md).
 - **A hold gives the disks back only for the shards that did not change.** Under load that is soon none, so a ledger that is over 30 s late still costs the disks their objects. Witnesses with tombstones would mend it.
 - **So does a node that runs on, or keeps its memory, when the old ledger returns.** Its marks are of the other founding, so the logs are repaired, and a repair bars every label.
 - **The first save ends a whole drive's hold,** though it needs only one segment.

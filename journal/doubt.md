@@ -1,0 +1,155 @@
+# In doubt, neither serve nor destroy
+
+**Nothing on this page is in the product.** These rules are only in the model, in `tests/model/planned.inc`. The product has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
+
+```sh
+make test-model                                                   # the product's rules, and then the planned ones
+build-model/metadata-model rules 10000000 5000 planned            # a counterexample for each planned rule
+build-model/metadata-model trace 10000098 planned AwaitKeepers    # one of them, told
+```
+
+Without the word `planned`, each seed runs as it did before. I compared the totals of 200 seeds of each of three kinds.
+
+## The problem
+
+A replica is either served or destroyed, so each doubt ends in a dead version or a loss. Testers showed these on real processes:
+
+| | Story that records it | Step that mends it |
+| --- | --- | --- |
+| A wipe that the pool notices brings removed objects back | `AWipeThatThePoolNoticesStillUndoesARemoveWhoseWitnessesHaveRestarted` | 2a |
+| A wrong date and a restore undo later changes | `AWrongDateStillUndoesARemoveThatIsMadeAfterARestore` | 2b |
+| Three mishaps undo a remove | `ButItWronglyUndoesOneThatComesJustAfterAHandover` | 2b |
+| A disk that is left out is emptied | `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` | 3 |
+| One lost write costs an absent node a shard | `OneLostWriteStillCostsAnAbsentNodeTheWholeShard` | 4 |
+| A disk that missed nothing is not served after a wipe | `ADiskThatMissedNothingIsStillNotServedAfterAWipe` | 4 |
+
+The model hid most of that. `ExcuseAmnesia` excused a whole run once any owner opened uninformed, and `MayLose` let any disk go after any fault of the ledger.
+
+## The design, in the order in which to build it
+
+Each rule's seed is the first counterexample without it. *Dead* means that a removed or replaced version was read, or met its successor. *Lost* means that a sound replica was destroyed.
+
+### Step 2a: an untrusted log vouches for nobody
+
+**Holding.** A node that is told to hold a shard unlists its replicas, keeps with them its last sync and the epoch in which it began to hold, and joins as an empty node. So it serves new objects at once.
+It offers held replicas to the owner. One that a tombstone ends is dropped. One that is proved sound comes back as a repair's copy does, with the node itself as the source, so the index needs no new state.
+
+**Keepers.** An entry's *keepers* are the nodes that were in touch when it was written, which are nearly its view's members. One of them witnesses the next entry.
+So if every keeper of the latest known entry has shown a mark that the log contains, nothing later was lost. A repair logs a *gap*, which awaits those keepers. What was synced before the gap is held until it closes.
+
+| Rule | Says | Without it |
+| --- | --- | --- |
+| `AwaitKeepers` | An open gap holds every replica from before it | 10000098, dead |
+| `OneWitness` | No entry counts with no witness, and no shard opens with no node | 10001362, dead |
+| `KeeperWitnesses` | If a keeper is in touch, one is among the witnesses | 10002940, dead |
+| `EarlierKeepers` | The keepers of the entry before are awaited too, since the last may never have counted | 50000003, dead |
+| `GapsInMarks` | Marks carry open gaps, through a second wipe | 10001153, dead |
+| `LeaseVouches` | A node whose lease is running has missed nothing, and holds nothing. So a wipe under a running pool stops no read | 10000000, held in service |
+| `LeaseRunsNow` | That lease must run when the owner judges, and not only when the node reported | 5446, dead |
+| `NoticeRestore` | A log is untrusted if a running server, or the ledger's identity, shows a restore. That is noted in the ledger | 10002226, dead |
+| `ReleaseHeld` | Held replicas are judged again | 10000139, held for ever |
+| `HeldNeedTombstones` | They come back only if every change since has left a tombstone for unnamed nodes | 10000073, dead |
+
+In the product:
+
+1. Give `Replica` a `held` bit that `FindPublished` and `VisitShard` respect, and that eviction prefers. Kept memory and labels need it too, with the two stamps for each shard. An older release must not take held replicas for live ones, so this needs a new version of both formats.
+2. Add `hold` beside `reset` in `ShardNews`, and decide it in `Tenure::Admit`. Add the time left of the lease, and the position at the last sync, to `ShardReport`.
+3. Add the gaps to `LogHead` and `Mark`. Marks name no nodes, so a gap counts the nodes that name themselves in its view (`has_this_node`) up to the view's size. The model uses names here, so try the counting there first.
+4. Add the two rules on witnesses to `Attachments::GatherWitnesses`.
+5. Add a command that closes the gaps, by which an operator accepts the risk, and name it in `status`. `forget` must not do that. The model has no such command.
+
+### Step 2b: no order rests on the date
+
+An epoch is a counter with random low bits, so two ledgers never use the same one. The history says with which entries each epoch began. Two epochs are *ordered* if one began with the other, and stamps are compared only then.
+
+| Rule | Says | Without it |
+| --- | --- | --- |
+| `HoldUnordered` | A tombstone that is not ordered with a version of its key holds that version | 50000023, lost; 50000393, dead |
+| `HoldUncovered` | A node is held if some epoch never knew of its last sync, and did not have it on the roster throughout, by name or not | 10003725, dead |
+| `HoldIfForkTrimmed` | The same if that epoch's tombstones may have been trimmed | 10004078, dead |
+
+In the product, marks must then carry the history, with a mask of ancestors and one bit, "unnamed nodes were on the roster throughout", for each epoch. That is about 400 bytes for 16 epochs.
+**The model remembers every epoch, and the product 16.** A mark that is older than those counts as contained today, which again rests on the date. Keep an epoch for as long as an absent node or a tombstone is older, and count the loss of one as an overflow. That is not modelled.
+Epochs of `217af9ec` are Unix times, and can all count as ordered.
+
+Step 2 is safe without the others. With steps 3 and 4 left out, 12,000 runs gave no dead version: 532 lost a replica as today's product does, and 35 held one needlessly.
+
+### Step 3: drives have names in the log
+
+| Rule | Says | Without it |
+| --- | --- | --- |
+| `NameDrives` | The log lists the drives of every node that reports. The checkpoint waits for each one's label, on whatever node, until `forget absent` | 50000012, lost |
+| `AwaitUnnamedDrives` | After a repair the names are lost, so it waits for as long as unnamed nodes are on the roster | 50000006, lost |
+
+Drives already have ids. Report them with their labels, list them as `meta/log/node_lists` lists nodes, and strike one off when it is drained. A copy of a drive that runs speaks for the original too, which is then an old copy.
+It costs what an absent node with disks costs: while a drive is away, changes log tombstones.
+
+### Step 4: a mark has the latest tombstones
+
+| Rule | Says | Without it |
+| --- | --- | --- |
+| `TombstonesInMarks` | A repair logs again those that it lacks, and does not raise the base to the mark's floor | 10000319, lost |
+| `OmittedRaiseBase` | It raises the base over those for which the mark had no room | 10000141, dead |
+| `StruckInMarks` | And past the nodes that were forgotten. `forget` then waits for sleepers by that stamp, not by the floor | 10000153, dead |
+| `BelieveDisks` | A repair no longer bars every label | 10000574, lost |
+| `CheckpointInMarks` | It takes the checkpoint from the marks instead | 50000014, dead |
+
+**`BelieveDisks` must not come before `TombstonesInMarks`.** A tombstone that is only for a disk raises no floor, and with that order seeds 10000289 and 10000299 give dead versions.
+A log with damaged tombstones is simply treated as wiped. In the model every node has the latest 100 tombstones, or in a quarter of the runs 0 to 3. In the product a witness may have missed earlier entries, so it must be sent what it lacks, or say from where it is complete.
+
+## The runs
+
+No violation in 60,000 runs, none of which has a date. Seed 10010015 passes, but the planned rules give it another run, so that shows nothing. Its steps are one of the stories from 50,000,000 on.
+
+| First seed | Runs | Sound ledger | Excused whole, for a split | With an excused version or lease | Replicas held | Released | Sound, and still held at the end |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 10,000 | 5,428 | 88 | 93 | 2,802 | 872 | 236 |
+| 10,000,000 | 10,000 | 2,654 | 6 | 633 | 7,634 | 870 | 809 |
+| 20,000,000 | 10,000 | 6,924 | 1 | 59 | 1,082 | 74 | 31 |
+| 30,000,000 | 10,000 | 0 | 10,000 | 5,042 | 4,631 | 1,171 | 146 |
+| 40,000,000 | 10,000 | 3,737 | 2,526 | 1,481 | 3,853 | 527 | 267 |
+| 50,000,000 | 10,000 | 962 | 5 | 1,903 | 6,894 | 511 | 2,275 |
+
+With the product's rules, 13% of the first kind's runs are excused whole, and 34% of the second's. The fourth kind is a split on purpose, so it checks little but that the pool recovers.
+No replica may be held while the ledger is sound, and the checker fails a run in which one is. With the planned rules the checker's three inner invariants are off, and only harm that a client could see counts.
+
+## What is left
+
+The first three can give a wrong answer, and the rest a miss. In each, the pool gets the same inputs in both runs. X is a holder of k that has been away.
+
+| Excuse | One run | The other | The pool |
+| --- | --- | --- | --- |
+| `ExcuseRollback` (10000163) | The other nodes and the servers crash. X must be served | k is removed. Then the same crash, and the ledger's disk goes back to before the remove, with the same identity. X must not | Serves, since the brief demands the first |
+| `ExcuseSplit` | Half of the nodes die | They are cut off with a perfect copy of the ledger, and remove k there | Serves |
+| `ExcuseUnkept` (10000149) | Every node is cut off, the ledger is wiped, and they all return | Meanwhile a new node joined, witnessed k's remove alone, and died before the wipe | Serves |
+| `ExcuseLostKeeper` (10000179) | A keeper crashes, and the ledger is wiped | That keeper was the only witness of k's remove | Holds |
+| `ExcuseFork` (10000487) | k is put under one copy of the ledger, and later removed under another that knows nothing of that | The remove came first | Holds |
+| An overflow, of the log or of a mark | The tombstone that was lost was k's | It was another key's | Drops the shard |
+
+The third was not on the issue's list. It could be closed by making changes wait while every keeper is alive and silent. But the pool cannot tell that from their deaths, after which changes must go on.
+The first excuses only the versions that lost entries had ended, until they are ended again, and the leases of a lost epoch. `MayLose` now allows an overflow, a `forget`, and a drive that is, or has, a copy.
+It is still a little wide in two places: a `forget` excuses every drive that was labelled before it, and `ExcuseFork` excuses any hold in a run that has forked.
+
+## Options, and wrong guesses
+
+| Option | Outcome |
+| --- | --- |
+| Await all but two of the nodes, and make every entry wait for three witnesses, or record how many it had | Rejected on paper. With 2 of 600 nodes up, removes must work, and the count is then known only to those two. Awaiting all keepers needs one witness and no count. Its price is that one dead keeper holds every replica whose lease has lapsed |
+| Let one node with a running lease close the gap for all | Rejected on paper: only a few nodes get each mark at once |
+| Give no lease to a node in doubt, in place of holding | Rejected on paper: the pool would serve nothing |
+| Release by attaching again with the old stamp, as a disk does | Rejected on paper: the node's new replicas would bear that stamp too |
+| Stamp a fork's tombstones afresh at the repair | Rejected on paper: they would end later puts of their own side |
+| A `disk_floor` in the marks | Not needed once marks have the tombstones and the checkpoint |
+| Make a tombstone wait until every member is synced | Not needed: `HoldUncovered` and the tombstones in marks cover that case, with no wait |
+
+The model found four holes in my design:
+
+| Seed at the time | Hole | Rule |
+| --- | --- | --- |
+| 197, 10000694 | A remove was acknowledged with no node in touch, so nobody could testify to it | `OneWitness` |
+| 4511 | `forget` waited for sleepers only if it raised the floor, which tombstones had raised already | `StruckInMarks` |
+| 5446 | A node reported a running lease, and the owner judged it 20 s later | `LeaseRunsNow` |
+| 10002928, 10002949 | After a perfect rollback, a lease from the lost epoch outlived the new owner's first miss | None. It is part of that case, and I added it to the excuse |
+
+Two more were mistakes in the model: a node that was told to hold again and again, and gaps that doubled at each repair. Random faults gave no counterexample for four rules in 12,000 runs each, so the seeds from 50,000,000 tell their stories.
+Nothing here was measured on the product, so the cost in put rate of the larger marks is not known.
