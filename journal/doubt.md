@@ -27,7 +27,7 @@ The model hid most of that. `ExcuseAmnesia` excused a whole run once any owner o
 
 ## The design, in the order in which to build it
 
-Each rule's seed is the first counterexample without it. *Dead* means that a removed or replaced version was read, or met its successor. *Lost* means that a sound replica was destroyed.
+Each rule's seed is a counterexample without it. *Dead* means that a removed or replaced version was read, or met its successor. *Lost* means that a sound replica was destroyed.
 
 ### Step 2a: an untrusted log vouches for nobody
 
