@@ -93,12 +93,6 @@ TEST_P(EmptyLedger, ALedgerThatIsMountedLateAfterARebootCostsNoDisk) {
   sim->RunFor(GetParam() > 2 ? 90s : 20s);
   EXPECT_EQ(HeldReplicas() > 0, GetParam() > 2);
   EXPECT_FALSE(Read("k").ok());
-  if (GetParam() == 4) {
-    sim->StopToRestart(first());
-    Until([&] { return first().paused(); });
-    sim->Resume(first());
-    sim->RunFor(10s);
-  }
   RebootWith(unmounted);
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
@@ -109,6 +103,12 @@ TEST_P(EmptyLedger, AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile) {
   sim->AwaitServing();
   ASSERT_TRUE(GetParam() % 2 == 0 ? Remove("k").ok() : sim->Await(sim->Put(0, "k", kSize, 30s)).yes);
   sim->RunFor(2s);
+  if (GetParam() == 3) {  // The hold outlasts a restart with kept memory.
+    sim->StopToRestart(first());
+    Until([&] { return first().paused(); });
+    sim->Resume(first());
+    sim->RunFor(10s);
+  }
   ASSERT_GT(HeldReplicas(), 0U);
   RebootWith(unmounted);
   EXPECT_CODE(Read("k", 1, 30s), kMiss);
