@@ -151,5 +151,5 @@ The model found four holes in my design:
 | 5446 | A node reported a running lease, and the owner judged it 20 s later | `LeaseRunsNow` |
 | 10002928, 10002949 | After a perfect rollback, a lease from the lost epoch outlived the new owner's first miss | None. It is part of that case, and I added it to the excuse |
 
-Two more were mistakes in the model: a node that was told to hold again and again, and gaps that doubled at each repair. Random faults gave no counterexample for four rules in 12,000 runs each, so the seeds from 50,000,000 tell their stories.
+Two more were mistakes in the model: a node that was told to hold again and again, and gaps that doubled at each repair. One run grew to 105 GB, so try a change under `ulimit -v`. Random faults gave no counterexample for four rules in 12,000 runs each, so the seeds from 50,000,000 tell their stories.
 Nothing here was measured on the product, so the cost in put rate of the larger marks is not known.

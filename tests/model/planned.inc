@@ -89,6 +89,7 @@ void FillPlanned(Meta& m, Log& next) {
   next.covered.try_emplace(m.epoch, ~Set{}).first->second &= welcome & Bit(kAnyone) ? ~Set{} : welcome;
   for (Peer& p : m.peers)
     if (p.state >= Peer::kReported && disks && On(NameDrives)) next.drives |= Bit(p.inventory.drive);
+  if (whole_logs.size() > 2000) Fail("entries are logged without end", true);  // Before that fills the memory.
   next.whole = &whole_logs.emplace_back(next);
 }
 std::deque<Log> whole_logs;  // Marks point into this. Merge reads only what a real mark would carry.

@@ -209,8 +209,8 @@ BUGS = [
     Bug(
         "a new pool that doesn't wait for the old one's leases",
         "src/meta/ownership/membership.cc",
-        "loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait",
-        "true",
+        "loop_.Now() - pool_first_seen_ < kTakeoverWait + kLeaseWait",
+        "false",
     ),
     Bug(
         "a commit that is counted although its node's stream has closed since",
