@@ -7,12 +7,12 @@ namespace {
 
 class OpenDoubt : public Story {
  protected:
-  // Gives the only holder of "k", paused.
+  // Gives the only holder of "k", paused and absent.
   Program& PutOnASleeper() {
     Put("k", /*replicas=*/1);
     version = Latest("k").version;
     Program& sleeper = *Holders("k")[0];
-    sim->Pause(sleeper);
+    MakeAbsent(sleeper);
     return sleeper;
   }
 
@@ -40,6 +40,7 @@ TEST_P(OpenDoubt, AWipeThatThePoolNoticesStillUndoesARemoveWhoseWitnessesHaveRes
   Program& sleeper = PutOnASleeper();
   ASSERT_TRUE(Remove("k").yes);
   sim->ledger().Close();
+  sim->RunFor(3s);  // Until the owner can hand out no more marks.
   RestartAllBut(sleeper);
   sim->ReplaceLedger({});
   sim->ledger().Reopen();
