@@ -187,8 +187,9 @@ EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
 }
 
 // A node cannot tell a read that has ended from one that has paused. If puts come fast and each is read once,
-// the only idle replicas are those that were just put. So a replica whose one read has been silent for longer
-// goes instead. But it stays if such replicas are fewer than the idle ones, as a long read's in a flood is.
+// the only idle replicas are those that were just put. So a replica whose only read has been silent for
+// longer goes instead. But it stays if such replicas are fewer than the idle ones, as a long read's in a
+// flood is.
 Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, std::span<Entry* const> passed_over,
                                        const Search& search) {
   Replica* oldest_idle = &idle.replica();
@@ -200,7 +201,7 @@ Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, std::span<Entry* const> pass
     if ((search.mark && replica.mark() != search.mark) || search.must_stay(replica)) return;
     if (replica.followers > idle.replica().followers) return;  // It has its lead for a reason.
     const bool paused = replica.BeingRead(search.now);
-    if (paused && RecentReads(replica, search.now) > 1) return;
+    if (paused && replica.reads()->Often(search.now)) return;
     more_paused += paused ? 1 : -1;
     Replica*& oldest = paused ? oldest_paused : oldest_idle;
     if (oldest == nullptr || replica.last_used < oldest->last_used) oldest = &replica;

@@ -22,10 +22,12 @@ void ReadHistory::Add(uint32_t reads, Time now) {
 
 double ReadHistory::recent(Time now) const { return reads_.At(now, kReadsFadeOver); }
 
-bool ReadHistory::BeingRead(Time now) const {
-  // A high count takes many seconds to fade, and says nothing once the reads have stopped.
-  return now < in_demand_until_ || (now < last_read_ + kReadsFadeOver && recent(now) >= kBeingReadFrom);
+// A high count takes many seconds to fade, and says nothing once the reads have stopped.
+bool ReadHistory::Often(Time now) const {
+  return now < last_read_ + kReadsFadeOver && recent(now) >= kBeingReadFrom;
 }
+
+bool ReadHistory::BeingRead(Time now) const { return now < in_demand_until_ || Often(now); }
 
 Replica::Ptr Replica::Make(std::string_view key, const Version& version) {
   RW_CHECK(key.size() <= UINT16_MAX);

@@ -52,7 +52,9 @@ class ReadHistory {
   void Add(uint32_t reads, Time now);
   // About the reads of the last two seconds.
   double recent(Time now) const;
-  // Whether it is read several times a second, or one read of it is making request after request.
+  // Whether it is read twice a second or more.
+  bool Often(Time now) const;
+  // That, or one read of it is making request after request.
   bool BeingRead(Time now) const;
 
  private:

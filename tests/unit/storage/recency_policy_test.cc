@@ -102,7 +102,7 @@ TEST_F(RecencyPolicyTest, ANewObjectOutlivesOlderOnesWhoseOneReadHasEnded) {
     Write(1);
     if (written_ <= kUnread) continue;
     ASSERT_TRUE(Read(written_ - kUnread - 1)) << i;
-    Read(written_ - kUnread - 1, /*reads=*/0);
+    Read(written_ - kUnread - 1);  // Its owner reports the part that the other holder served.
   }
 }
 

@@ -1,0 +1,40 @@
+# A full pool evicted objects that had just been put, ahead of far older ones
+
+**Who found it.** A tester, a model, in the replica logs of `rangewell-bench slice` and `cold`. Earlier runs had shown [the misses](../final-figures.md#what-went-wrong) without a cause.
+
+**How it showed.** In `cold`, up to a tenth of the reads failed right after their put. In `slice --rate 500`, 17 of 379 objects lost both replicas within 2 s, where the median age at eviction was 10 s.
+
+**The cause.** A node passes over what is being read, and took the first replica that was not. Two rules made every old replica count as being read, so that the first was one that had just been put.
+
+- A read of several requests protects its object for a second after the last, since the node cannot see that it has ended. In `cold` the pool turns over in about a second.
+- A high count of reads took over 5 s to fade below the threshold, after the reads had stopped. That is my reading of `slice`.
+
+**The fix.** A count protects for at most 2 s after the last read. And if the first idle replica was used in the last 2 s, the node looks at those that it passed over and at the next 64.
+It takes the least recently used of the idle ones and of those that only a possible long read protects. The latter stay if they are fewer than the idle ones, so a flood of puts still cannot end a long read.
+
+**What it gives up.** Promise 15 said that a long read is safe for a second after each request. That could only be kept by breaking promise 13, since a read that has paused and one that has ended look the same.
+A paused read can now lose its object on a node that turns over within the pause, if long reads hold as many replicas as are idle. What is being sent, or is read twice a second, still goes last.
+
+**Options that were dropped.**
+
+| Option | Why not |
+| --- | --- |
+| Protect a put for a second, as a read is | In a flood every put is protected, and the one long read is then the least read object |
+| The same, for only the last half of the node's intake | A long read of an object that fills over half of the node still loses |
+| Have a read say that a request is its last | It changes the read path, and a read's chunks go to several holders, of which only one gets the last |
+| Place puts where idle replicas are | Not tried. It would still help a node on which every other replica is read twice a second. There the new object goes, as promise 15 says |
+
+**Wrong guesses.** My first version let only replicas with a count of at most one read give way. Its unit test passed, and `cold` still failed 2 reads in one run of four.
+A dump of each victim's neighbours showed counts of 1.2 to 2.9 for objects that had been read once: each holder counts its part of a read, and then hears of the other's. It also ignored a parent's lead, which `AParentOutlivesItsChildren` caught.
+
+**The tests.** `ANewObjectOutlivesOlderOnesWhoseOneReadHasEnded` and `AndThoseThatWereMuchReadSecondsAgo`, which failed before. `ButAFloodOfThemDoesNotEndALongReadThatFillsMostOfTheNode` guards the other side.
+
+`cold --seconds 3 --rounds 3 --readers 16`, on 22 cores of a busy machine, with about 150 reads in each round:
+
+| Build | Failed reads in each round |
+| --- | --- |
+| The fix | 0, 0, 0 |
+| `217af9ec` | 3, 13, 6 |
+| The fix | 0, 0, 0 |
+
+**The cost.** Up to 64 more steps for an eviction, on a node that turns over within 2 s. Both builds took 1.09 to 1.16 CPU-seconds per GB in those runs.
