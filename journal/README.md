@@ -152,7 +152,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [audit-certificate-never-taken-up.md](bugs/audit-certificate-never-taken-up.md): The audit's `wrong_certificate` no longer reached its case
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
+- [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns (open)
+- [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas` (open)
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
+- [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed (open)
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
 - [client-joined-the-wrong-pool.md](bugs/client-joined-the-wrong-pool.md): A client that listed two pools stayed in the wrong one
 - [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
@@ -179,16 +182,33 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [deaf-owner-keeps-its-shards.md](bugs/deaf-owner-keeps-its-shards.md): An owner that misses one node can still keep its shards
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
+- [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that is left out for 2 s is emptied, where the manual says 15 (open)
+- [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable (open)
+- [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
+- [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): One failed `stat` closes a SQLite ledger for good (open)
+- [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
+- [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner (open)
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
+- [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one (open)
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
+- [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)
+- [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices (open)
+- [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread (open)
+- [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace (open)
+- [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process (open)
+- [put-many-with-attributes-ends-late.md](bugs/put-many-with-attributes-ends-late.md): `put_many` with large attributes ends late (open)
+- [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied (open)
 - [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
+- [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends (open)
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
+- [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (open)
+- [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk (open)
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
@@ -331,6 +351,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
 - [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
+- [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log freezes a node (open)
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
 - [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good
@@ -339,6 +360,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stranger-ends-a-pool.md](bugs/stranger-ends-a-pool.md): One node of another pool can end a healthy pool
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
+- [stray-replica-after-the-faults.md](bugs/stray-replica-after-the-faults.md): A node holds a stray replica long after the last fault (open)
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
 - [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
@@ -349,6 +371,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [lifted-quota-returned.md](bugs/lifted-quota-returned.md): After a wipe, a server that had been paused put a lifted quota back
+- [surplus-copies-make-a-drain-evict.md](bugs/surplus-copies-make-a-drain-evict.md): A drain or a crash makes a quota evict, when surplus copies replace replicas on a disk (open)
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
@@ -377,18 +400,21 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
+- [unusable-certificate-taken-up.md](bugs/unusable-certificate-taken-up.md): A server takes up a renewed certificate that cannot work (open)
 - [up-and-token-overwrote-keys.md](bugs/up-and-token-overwrote-keys.md): `up` overwrote a key and a token, and `token -o` the pool's secret
 - [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
 - [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`
+- [walled-node-noticed-late.md](bugs/walled-node-noticed-late.md): A node whose port drops packets is given up after 16 s, not 5 to 10 (open)
 - [weights-changed-unseen.md](bugs/weights-changed-unseen.md): Weights can change where a connector cannot see it
 - [weights-outside-the-folder.md](bugs/weights-outside-the-folder.md): Weights outside a model's folder were no part of its name
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
 - [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
+- [wrong-date-undoes-changes.md](bugs/wrong-date-undoes-changes.md): A wrong date at one start, and a restore, undo later changes (open)
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
 - [never-computed-blocks-saved.md](bugs/never-computed-blocks-saved.md): vLLM's connector saved blocks that no step had computed
 - [decoder-saved-others-state.md](bugs/decoder-saved-others-state.md): A decoder saved a prefill engine's state under its own identity

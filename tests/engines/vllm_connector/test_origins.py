@@ -20,7 +20,12 @@ from engines.harness.support import random_tokens
 from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, environment_for
 from rangewell import kv
 from rangewell.vllm.checkpoints import Checkpoints
+from rangewell.vllm.messages import Part
+from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.origins import Origins
+from rangewell.vllm.prompts import Prompts
+from rangewell.vllm.saves import Saves
+from rangewell.vllm.settings import Settings
 
 BLOCK = 16
 GROUP = kv.Group(kv.Layout("model", "uint8", layers=1, bytes_per_token=4, block_tokens=BLOCK), BLOCK)
@@ -84,6 +89,42 @@ def test_what_another_connector_supplied_is_not_saved_nor_is_anything_on_top_of_
 
     assert engine.cache.reset_prefix_cache()
     assert engine.end(engine.admit(6 * BLOCK)) == 6  # In the same pages.
+
+
+@pytest.mark.parametrize(("ours", "saved"), [(False, []), (True, [[6 * BLOCK]])])
+def test_what_another_connector_loads_within_a_step_is_saved_neither_then_nor_later(ours, saved):
+    """The request runs in the step of its load, so it is scheduled as one that has all of those tokens."""
+    engine, given = Engine(), []
+    blocks, prompts = engine.cache.block_pool, Prompts(BLOCK, BLOCK, 0)
+    saves = Saves(Settings(), [(Part(GROUP, 0),)], blocks, engine.origins.knows_page, prompts, Recorder())
+
+    def step(scheduled: dict[str, int], **fields: object) -> None:
+        output = SchedulerOutput.make_empty()
+        vars(output).update(fields, num_scheduled_tokens=scheduled)
+        engine.origins.step(output)
+        given.extend(save.checkpoints for save in saves.step(output, engine.cache.get_block_ids))
+
+    hasher = get_request_block_hasher(BLOCK, sha256)
+    request = Request("request", PROMPT, SamplingParams(), None, block_hasher=hasher)
+    saves.request_arrived(request)
+    supplied, rest = 2 * BLOCK, len(PROMPT) - 2 * BLOCK
+    assert engine.cache.allocate_slots(request, rest, num_external_computed_tokens=supplied)
+    engine.origins.loads(request, supplied * ours)
+    request.status, request.num_computed_tokens = RequestStatus.RUNNING, supplied
+    step({"request": rest}, has_sync_kv_loads=True)
+    assert given == []
+
+    request.num_computed_tokens += rest
+    request.append_output_token_ids(0)
+    assert engine.cache.allocate_slots(request, 1) is not None
+    step({"request": 1})
+    assert given == saved
+
+    request.num_computed_tokens += 1
+    request.status = RequestStatus.FINISHED_STOPPED
+    saves.request_ended(request, engine.cache.get_block_ids("request"))
+    step({})
+    assert given == saved
 
 
 def test_pages_whose_step_was_taken_back_are_no_hit():

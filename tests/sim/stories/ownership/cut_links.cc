@@ -1,0 +1,60 @@
+// What a cut link still costs, though it should not. Each of these asserts a known issue.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, AClearStillCountsTooFewIfItsShardsAreHandedOver) {
+  constexpr int kKeys = 100;
+  Begin({.nodes = 3, .shards = 16});
+  for (int i = 0; i < kKeys; ++i) sim->Put(0, std::to_string(i), 100, 30s);
+  sim->AwaitCalls();
+  Cut(sim->nodes()[1], Owner("0"));
+  const Call& clear = sim->Await(sim->Clear(0, 60s));
+  EXPECT_CODE(clear, kOk);
+  EXPECT_TRUE(sim->Await(sim->List(0)).listed.empty());
+  EXPECT_LT(clear.cleared, kKeys);
+}
+
+// It depends on who redials first, so there are several cuts.
+TEST_P(Story, APutThatWaitsThroughACutOfTheServersCanStillGiveUpAsItEnds) {
+  Begin({.nodes = 3});
+  bool gave_up = false;
+  for (int round = 0; round < 40 && !gave_up; ++round) {
+    for (const Program& node : sim->nodes()) CutFromMetas(node);
+    CutFromMetas(Client(0));
+    const Call& put = sim->Put(0, std::to_string(round), 100, 40s);
+    sim->RunFor(8s + round * 30ms);
+    if (put.ended()) break;
+    Heal();
+    sim->RunFor(5s);
+    gave_up = put.ended() && put.status.code() == Code::kUnavailable;
+    sim->AwaitCalls();
+    sim->RunFor(10s);
+  }
+  EXPECT_TRUE(gave_up);
+}
+
+TEST_P(Story, AnObjectThatIsBeingReadStillLosesAReplicaIfItsReadersNodeIsCutOffFromItsOwner) {
+  for (const bool cut : {false, true}) {
+    Begin({.nodes = 2, .shards = 1, .node_memory = 4 << 20});
+    std::vector<std::string> keys;
+    for (int i = 0; i < 12; ++i)
+      sim->Await(sim->Put(0, keys.emplace_back("hot" + std::to_string(i)), 20'000));
+    const auto read_all = [&] {
+      for (const std::string& key : keys) sim->Read(0, {{key, {{0, 1000, 1000, 1}}}});
+    };
+    read_all();
+    sim->RunFor(1s);
+    if (cut) Cut(sim->nodes()[0], Owner(keys[0]));
+    for (int i = 0; i < 100; ++i, sim->RunFor(100ms)) {
+      read_all();
+      sim->Put(1, std::to_string(i), kSize, 100ms, /*replicas=*/1);
+    }
+    const bool whole = std::ranges::all_of(keys, [&](const auto& key) { return Holders(key).size() == 2; });
+    EXPECT_EQ(whole, !cut);
+    TearDown();
+    sim.reset();
+  }
+}
+
+}  // namespace rangewell::sim
