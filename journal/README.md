@@ -158,6 +158,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed (open)
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
 - [client-joined-the-wrong-pool.md](bugs/client-joined-the-wrong-pool.md): A client that listed two pools stayed in the wrong one
+- [client-joins-a-pool-at-a-former-address.md](bugs/client-joins-a-pool-at-a-former-address.md): A client goes over to another pool that has a former meta server's address (open)
 - [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
 - [close-was-bad-input.md](bugs/close-was-bad-input.md): Closing a pool ended a call in flight with `ValueError`
@@ -188,6 +189,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
+- [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one (open)
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
 - [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): One failed `stat` closes a SQLite ledger for good (open)
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)
@@ -206,6 +208,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied (open)
 - [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
 - [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends (open)
+- [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts (open)
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
 - [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (open)
 - [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk (open)
@@ -226,6 +229,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
 - [first-server-back-changed-the-pool.md](bugs/first-server-back-changed-the-pool.md): A mistaken `--replicas` won if its server was the first back
 - [first-tls-call-to-etcd-hung.md](bugs/first-tls-call-to-etcd-hung.md): With TLS, a new connection to etcd could hang until its timeout
+- [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory is believed, and removed objects return (open)
 - [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool

@@ -11,4 +11,4 @@
 
 **The fix to try.** Have both do what `Admit` does: note the use, and demote onto no copy that is too near its end to be moved.
 
-**The test.** No test yet.
+**The test.** `test_objects_that_are_being_read_outlast_unread_ones_when_they_leave_for_a_quota` is expected to fail.

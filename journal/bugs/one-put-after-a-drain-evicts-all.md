@@ -11,4 +11,4 @@
 
 **The fix to try.** A put that needs the quota's room takes no more waived replicas than its own size, or none that is in its replica set. A lower quota must evict them.
 
-**The test.** No test yet.
+**The test.** `test_one_put_after_a_drain_evicts_no_more_than_its_size` is expected to fail.

@@ -10,4 +10,4 @@
 
 **The fix to try.** Have `Trim` first take a replica whose object alone exceeds the quota. That also covers a quota that is lowered.
 
-**The test.** No test yet.
+**The test.** `test_an_object_over_a_quota_that_has_just_been_set_is_refused` is expected to fail.

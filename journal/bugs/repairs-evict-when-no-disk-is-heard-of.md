@@ -10,4 +10,4 @@
 
 **The fix to try.** Learn it from the ledger, which knows of absent nodes' disks. Or treat every copy as one that may replace a replica on a disk.
 
-**The test.** No test yet.
+**The test.** No test yet. One with 300 objects, which looked 3 s after the repairs had begun, saw no eviction.

@@ -10,4 +10,4 @@
 
 **The fix to try.** In a pool with disks, a surplus copy that begins to count is charged as a repair's copy is.
 
-**The test.** No test yet.
+**The test.** `test_a_drain_evicts_nothing_when_surplus_copies_replace_replicas_on_a_disk` is expected to fail.

@@ -1,0 +1,146 @@
+"""A quota evicts what it should not. No harm is certain, since a drive must keep up with the puts."""
+
+import contextlib
+import shutil
+import tempfile
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import pytest
+
+import rangewell
+from known.harm import known_issue, promise
+from local_pool import PATIENCE, PROGRAM, TRANSIENT, LocalPool, eventually
+
+SIZE, MIB = 128 << 10, 1 << 20
+
+
+@pytest.fixture
+def disks() -> Iterator[Path]:
+    """Beside the program, since /tmp may have no direct I/O."""
+    yield (folder := Path(tempfile.mkdtemp(prefix="disks-", dir=Path(PROGRAM).parent)))
+    shutil.rmtree(folder)
+
+
+def put(pool: rangewell.Pool, keys: Iterable[str]) -> None:
+    for key in keys:
+        eventually(lambda key=key: pool.put(key, bytes(SIZE), timeout=PATIENCE) or True, despite=TRANSIENT)
+        time.sleep(0.005)
+
+
+def stored(pool: rangewell.Pool, keys: list[str]) -> list[str]:
+    infos = eventually(lambda: pool.stat_many(keys, timeout=PATIENCE), despite=TRANSIENT)
+    return [key for key, info in zip(keys, infos, strict=True) if info is not None]
+
+
+def numbered(prefix: str, count: int) -> list[str]:
+    return [f"{prefix}{i}" for i in range(count)]
+
+
+def set_quota(pool: rangewell.Pool, size: int) -> None:
+    eventually(lambda: pool.set_quota("default", size, timeout=PATIENCE) or True, despite=TRANSIENT)
+
+
+def add_node(cluster: LocalPool, name: str, memory: int, disks: Path) -> None:
+    flags = f"--disk={disks / name}", "--disk-size=64MiB", "--disk-writes-per-day=100000"
+    cluster.add_node(name, memory, flags)
+    cluster.await_page(name, "/readyz")
+
+
+def metric(cluster: LocalPool, node: str, name: str) -> float:
+    lines = cluster.get(node, "/metrics")[1].splitlines()
+    return sum(float(line.split()[1]) for line in lines if line.startswith(f"rangewell_node_{name} "))
+
+
+def evictions(cluster: LocalPool, *nodes: str) -> int:
+    return int(sum(metric(cluster, node, "evictions_total") for node in nodes))
+
+
+@known_issue(certain=False)
+def test_one_put_after_a_drain_evicts_no_more_than_its_size(start_pool, disks) -> None:
+    cluster, keys = start_pool(nodes=1, replicas=1, metas=1), numbered("old", 300)
+    cluster.kill("node:0")
+    add_node(cluster, "node:1", 16 * MIB, disks)
+    with cluster.connect() as pool:
+        put(pool, keys)
+        cluster.restart("node:0")
+        cluster.await_ready()
+        set_quota(pool, 16 * MIB)
+        time.sleep(1)
+        assert cluster.run("drain", cluster.processes["node:1"]["listen"]).returncode == 0
+        before = len(stored(pool, keys))
+        put(pool, numbered("new", 135))  # The quota has room for 128.
+        time.sleep(2)
+        lost = before - len(stored(pool, keys))
+    promise(lost <= 150, f"135 puts evicted {lost} objects of their size")
+
+
+@known_issue(certain=False)
+def test_objects_that_are_being_read_outlast_unread_ones_when_they_leave_for_a_quota(
+    start_pool, disks
+) -> None:
+    cluster, hot, fillers = start_pool(nodes=1, replicas=1, metas=1), numbered("hot", 10), numbered("f", 150)
+    cluster.kill("node:0")
+    add_node(cluster, "node:1", 32 * MIB, disks)
+    with cluster.connect() as pool, cluster.connect("other") as other:
+        others = iter(numbered("other", 2000))
+
+        def write(count: int, reading: bool) -> None:
+            for i in range(count):
+                put(other, [next(others)])
+                for key in hot if reading and i % 40 == 0 else []:
+                    with contextlib.suppress(rangewell.Error):
+                        pool.read(key)
+
+        put(pool, hot + fillers)  # It is now the larger namespace, so its oldest are saved first.
+        for _ in range(200):
+            if metric(cluster, "node:1", "disk_replicas") >= len(hot):
+                break
+            write(1, reading=False)
+        write(1, reading=True)
+        for key in fillers:
+            eventually(lambda key=key: pool.remove(key, timeout=PATIENCE) or True, despite=TRANSIENT)
+        set_quota(pool, 40 * SIZE)
+        write(480, reading=True)  # Their copies on the drive are now its oldest.
+        put(pool, numbered("unread", 30))
+        write(41, reading=True)
+        before = len(stored(pool, hot))
+        put(pool, numbered("beyond the quota", 10))
+        time.sleep(1)
+        write(150, reading=False)
+        lost = before - len(stored(pool, hot))
+    promise(not lost, f"{lost} of {before} were overwritten")
+
+
+@known_issue(certain=False)
+def test_a_drain_evicts_nothing_when_surplus_copies_replace_replicas_on_a_disk(start_pool, disks) -> None:
+    cluster, keys = start_pool(nodes=2, metas=1, shedding="off"), numbered("k", 300)
+    cluster.kill("node:0", "node:1")
+    add_node(cluster, "node:2", 64 * MIB, disks)
+    add_node(cluster, "node:3", 16 * MIB, disks)
+    with cluster.connect() as pool:
+        put(pool, keys)
+        add_node(cluster, "node:4", 16 * MIB, disks)
+        cluster.pause("node:2")
+        with contextlib.suppress(AssertionError):
+            eventually(lambda: metric(cluster, "node:4", "replicas") >= len(keys))
+        cluster.resume("node:2")
+        cluster.await_ready(nodes=3)
+        time.sleep(3)
+        set_quota(pool, 280 * SIZE)  # The two small nodes have room for 256.
+        time.sleep(1)
+        before = evictions(cluster, "node:2", "node:4")
+        cluster.run("drain", cluster.processes["node:3"]["listen"])
+        time.sleep(2)
+        evicted = evictions(cluster, "node:2", "node:4") - before
+    promise(not evicted, f"{evicted} replicas were evicted")
+
+
+@known_issue(certain=False)  # The key's owner may read the quota in time.
+def test_an_object_over_a_quota_that_has_just_been_set_is_refused(start_pool) -> None:
+    cluster = start_pool(nodes=1, replicas=1, metas=3)
+    for name in numbered("tenant", 60):
+        with cluster.connect(name) as pool, contextlib.suppress(ValueError, *TRANSIENT):
+            pool.set_quota(name, SIZE)
+            promise(not pool.put("large", bytes(2 * SIZE)), "twice the quota was stored")
