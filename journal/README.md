@@ -194,12 +194,14 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): One failed `stat` closes a SQLite ledger for good (open)
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
+- [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart (open)
 - [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner (open)
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one (open)
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)
+- [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix (open)
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices (open)
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread (open)
 - [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace (open)

@@ -11,4 +11,4 @@
 
 **The fix to try.** Have the client say when a read has ended. An ended read then protects nothing, and the exception in promise 15 can go.
 
-**The test.** No test yet.
+**The test.** `test_puts_evict_idle_objects_before_those_in_mid_read` is expected to fail. It passes with the servers of `217af9ec`.
