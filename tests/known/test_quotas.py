@@ -68,7 +68,7 @@ def test_one_put_after_a_drain_evicts_no_more_than_its_size(start_pool, disks) -
         cluster.await_ready()
         set_quota(pool, 16 * MIB)
         time.sleep(1)
-        assert cluster.run("drain", cluster.processes["node:1"]["listen"]).returncode == 0
+        eventually(lambda: cluster.run("drain", cluster.processes["node:1"]["listen"]).returncode == 0)
         before = len(stored(pool, keys))
         put(pool, numbered("new", 135))  # The quota has room for 128.
         time.sleep(2)
