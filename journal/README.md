@@ -203,7 +203,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)
 - [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix (open)
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices (open)
-- [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread (open)
+- [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
 - [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace (open)
 - [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process (open)
 - [put-many-with-attributes-ends-late.md](bugs/put-many-with-attributes-ends-late.md): `put_many` with large attributes ends late (open)

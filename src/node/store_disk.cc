@@ -209,7 +209,7 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
       });
     }
     if (saved == nullptr) return false;
-    demoted = Demote(*saved);
+    demoted = store_.Yield(*saved);
   }
   return store_.arena_->Allocate(copy.name_space, page_count, pages) ||
          (store_.Compact(copy.name_space) && store_.arena_->Allocate(copy.name_space, page_count, pages));

@@ -42,6 +42,17 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
 
 // A copy that no drive has room for stays in memory, as a surplus copy does.
 Pin Store::Yield(Replica& replica) {
+  if (disk_ && InPolicy(replica) && disk_->tier().Open(replica)) {
+    // A drive hears of uses in memory only here. It then carries its copy on, or drops it if that is too
+    // late.
+    LeavePolicy(replica);
+    disk_->tier().Admit(replica, storage::DiskTier::Saving::kForCopy);
+    if (!disk_->tier().Open(replica)) {
+      ReturnToPolicy(replica);  // It may have been promoted, so still nothing is evicted for it.
+      if (replica.charge == Charge::kFull) namespaces_.SetCharge(replica, Charge::kCopy);
+      return nullptr;
+    }
+  }
   if (disk_ && disk_->tier().Open(replica)) return disk_->Demote(replica);
   yielding_.Remove(replica);
   namespaces_.SetCharge(replica, Charge::kWaived);

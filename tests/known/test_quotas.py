@@ -77,43 +77,6 @@ def test_one_put_after_a_drain_evicts_no_more_than_its_size(start_pool, disks) -
 
 
 @known_issue(certain=False)
-def test_objects_that_are_being_read_outlast_unread_ones_when_they_leave_for_a_quota(
-    start_pool, disks
-) -> None:
-    cluster, hot, fillers = start_pool(nodes=1, replicas=1, metas=1), numbered("hot", 10), numbered("f", 150)
-    cluster.kill("node:0")
-    add_node(cluster, "node:1", 32 * MIB, disks)
-    with cluster.connect() as pool, cluster.connect("other") as other:
-        others = iter(numbered("other", 2000))
-
-        def write(count: int, reading: bool) -> None:
-            for i in range(count):
-                put(other, [next(others)])
-                for key in hot if reading and i % 40 == 0 else []:
-                    with contextlib.suppress(rangewell.Error):
-                        pool.read(key)
-
-        put(pool, hot + fillers)  # It is now the larger namespace, so its oldest are saved first.
-        for _ in range(200):
-            if metric(cluster, "node:1", "disk_replicas") >= len(hot):
-                break
-            write(1, reading=False)
-        write(1, reading=True)
-        for key in fillers:
-            eventually(lambda key=key: pool.remove(key, timeout=PATIENCE) or True, despite=TRANSIENT)
-        set_quota(pool, 40 * SIZE)
-        write(480, reading=True)  # Their copies on the drive are now its oldest.
-        put(pool, numbered("unread", 30))
-        write(41, reading=True)
-        before = len(stored(pool, hot))
-        put(pool, numbered("beyond the quota", 10))
-        time.sleep(1)
-        write(150, reading=False)
-        lost = before - len(stored(pool, hot))
-    promise(not lost, f"{lost} of {before} were overwritten")
-
-
-@known_issue(certain=False)
 def test_a_drain_evicts_nothing_when_surplus_copies_replace_replicas_on_a_disk(start_pool, disks) -> None:
     cluster, keys = start_pool(nodes=2, metas=1, shedding="off"), numbered("k", 300)
     cluster.kill("node:0", "node:1")

@@ -389,6 +389,12 @@ BUGS = [
         "false",
     ),
     Bug(
+        "room: what yields is taken for unread",
+        "src/node/store_quota.cc",
+        "disk_ && InPolicy(replica) && disk_->tier().Open(replica)",
+        "false",
+    ),
+    Bug(
         "room: a save for a copy overwrites",
         "src/storage/disk/disk_tier.cc",
         "has_heap && HasRoom(own, *next)",

@@ -68,6 +68,16 @@ class RoomTest : public testing::Test {
     return store_->WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)});
   }
 
+  // Object 0 is saved, and is then kept in memory by reads while its copy ages by so many puts.
+  void StartWithOneInUse(int puts) {
+    store_.reset();
+    drives_.clear();
+    written_ = 0;
+    Start(4 * kMiB, {16 * kMiB});
+    while (store_->stats().disk_bytes == 0) Put(1);
+    for (; puts > 0; --puts, now_ += 10s) Read(0, 1), Put(1);
+  }
+
   uint64_t evictions() const { return store_->stats().evictions; }
 
   Time now_;
@@ -143,6 +153,25 @@ TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
   for (uint64_t number = 200; number < 250; ++number, now_ += 10s) Read(number, 3);
   EXPECT_EQ(store_->stats().promotions, 50U);
   EXPECT_EQ(evictions(), before);
+}
+
+TEST_F(RoomTest, AnObjectInUseThatYieldsToAQuotaIsNotOverwrittenAsUnread) {
+  for (int age = 140; age < 170; age += 2) {
+    StartWithOneInUse(age);
+    while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, /*only_yielding=*/true)) RunDrives();
+    Put(60);
+    EXPECT_TRUE(store_->Find(VersionFor(0))) << age;
+  }
+}
+
+TEST_F(RoomTest, NorIsOneThatMakesWayForAPromotion) {
+  for (int age = 140; age < 170; age += 2) {
+    StartWithOneInUse(age);
+    for (uint64_t number = 60; number < 100; ++number, now_ += 10s) Read(number, 3);
+    EXPECT_GT(store_->stats().promotions, 0U);
+    Put(60);
+    EXPECT_TRUE(store_->Find(VersionFor(0))) << age;
+  }
 }
 
 TEST_F(RoomTest, AKeeperDoesNotVouchForADriveThatHasFailedAWrite) {
