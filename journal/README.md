@@ -160,6 +160,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [client-joined-the-wrong-pool.md](bugs/client-joined-the-wrong-pool.md): A client that listed two pools stayed in the wrong one
 - [client-joins-a-pool-at-a-former-address.md](bugs/client-joins-a-pool-at-a-former-address.md): A client goes over to another pool that has a former meta server's address (open)
 - [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
+- [clone-before-the-logs.md](bugs/clone-before-the-logs.md): A clone that reached a restarted meta server first revived removed objects
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
 - [close-was-bad-input.md](bugs/close-was-bad-input.md): Closing a pool ended a call in flight with `ValueError`
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
@@ -198,6 +199,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner (open)
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one (open)
+- [map-guard-repeated-after-a-wipe.md](bugs/map-guard-repeated-after-a-wipe.md): A change to the map landed on a map that its server had never seen
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)

@@ -396,6 +396,15 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   if (self.node != nullptr && shards_->IsOverdue(self.node->id))
     return Close(peer, "it does not answer a shard's new owner");
   if (self.node == nullptr && !stranger && heartbeat.dialed() == address()) {
+    const auto same_seat = [&](const NodeInfo& node) {
+      return node.heartbeat.seat() == heartbeat.seat() && node.address() == heartbeat.address();
+    };
+    // A new server has yet to learn, from the logs or from an owner, of the run that this one may stand for.
+    if (loop_.Now() < roster_.started() + kLease && std::ranges::none_of(roster_.nodes(), same_seat)) {
+      NodeInfo unknown{.host = std::string(HostOf(heartbeat.address()))};
+      unknown.heartbeat.set_address(heartbeat.address());
+      if (MayBeAClone(self, heartbeat, unknown)) return SendHeartbeat(peer);
+    }
     NodeInfo* node = roster_.Enrol(heartbeat, self.host);
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (MayBeAClone(self, heartbeat, *node)) return SendHeartbeat(peer);
@@ -425,14 +434,15 @@ bool Server::MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const
   if (heartbeat.incarnation() == node.incarnation() || peer.host == node.host || peer.answered == true)
     return false;
   if (peer.question) return true;
-  peer.question = address_checks_.Identify(node, heartbeat.incarnation(), [&peer, &node](bool answered) {
-    if (!answered && !peer.answered.has_value()) {
-      spdlog::error("the node on {} does not answer at {}, and is kept out until it does", peer.host,
-                    node.address());
-    }
-    peer.answered = answered;
-    peer.question.reset();
-  });
+  peer.question = address_checks_.Identify(
+      node, heartbeat.incarnation(), [&peer, address = node.address()](bool answered) {
+        if (!answered && !peer.answered.has_value()) {
+          spdlog::error("the node on {} does not answer at {}, and is kept out until it does", peer.host,
+                        address);
+        }
+        peer.answered = answered;
+        peer.question.reset();
+      });
   return true;
 }
 

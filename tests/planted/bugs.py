@@ -790,6 +790,12 @@ BUGS = [
         "",
     ),
     Bug(
+        "identity: a new server takes a clone's word",
+        "src/meta/server.cc",
+        "if (MayBeAClone(self, heartbeat, unknown)) return SendHeartbeat(peer);",
+        "",
+    ),
+    Bug(
         "quotas: a put is refused by an old map",
         "src/meta/server.cc",
         "!= wire::INVALID || map_is_fresh",

@@ -27,6 +27,16 @@ bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
 }
 
+// Versions begin again after a wipe, so a change that was meant for one history could land on another.
+ledger::Cell SaltedStamp(const wire::PoolMap& map) {
+  return {keys::kMapStamp, fmt::format("{}.{}", *StoredMap::Of(map).stamp.value, map.salt())};
+}
+
+// A map that has just been founded has no salt in its stamp, and nor has one that an older server wrote.
+bool HasStampOf(const StoredMap& stored, const wire::PoolMap& map) {
+  return stored.stamp == SaltedStamp(map) || stored.stamp == StoredMap::Of(map).stamp;
+}
+
 bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
   const auto count = std::ranges::find(page.cells, keys::WriteCount(member), &ledger::Cell::key);
   return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
@@ -161,7 +171,7 @@ void Membership::AfterNextPoll(std::function<void(bool)> done) {
 
 void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   StoredMap stored = StoredMap::In(page);
-  if (!stored.map && map_.pool_id() != 0 && stored.stamp == StoredMap::Of(map_).stamp) stored.map = map_;
+  if (!stored.map && map_.pool_id() != 0 && HasStampOf(stored, map_)) stored.map = map_;
   if (!stored.map && !stored.absent()) {
     if (loop_.Now() < next_complaint_) return;
     next_complaint_ = loop_.Now() + kComplainEvery;
@@ -420,14 +430,14 @@ void Membership::Amend(const StoredMap& stored) {
   if (proposed_quota_) SetQuota(next, proposed_quota_->name_space(), proposed_quota_->bytes());
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.
-  if (const StoredMap wanted = StoredMap::Of(next);
-      wanted.cell == stored.cell && wanted.stamp == stored.stamp) {
+  if (StoredMap::Of(next).cell == stored.cell && HasStampOf(stored, next)) {
     if (on_left_ && !joined_) std::exchange(on_left_, nullptr)();
     return;
   }
   next.set_version(map_.version() + 1);
   next.set_salt(loop_.Random() % (1 << wire::kSaltBits));
   stored.Replace(next, transaction);
+  *std::ranges::find(transaction.writes, keys::kMapStamp, &ledger::Cell::key) = SaltedStamp(next);
   Swap(std::move(transaction));
 }
 

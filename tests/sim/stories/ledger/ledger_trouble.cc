@@ -1,3 +1,4 @@
+#include "meta/log/ledger_keys.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -23,6 +24,19 @@ TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
   sim->RunFor(1ms);
   Remove("k");  // Had it given up on the owner, it could no longer tell whether it was stored.
   EXPECT_TRUE(sim->Await(put).yes);
+}
+
+// Otherwise a change that was on its way during a wipe could replace a map that its server never saw.
+TEST_P(Story, NoGuardOfTheMapComesBackAfterAWipe) {
+  Begin();
+  Put("k");
+  std::set<std::optional<std::string>> stamps;
+  for (int wipes = 0; wipes < 4; ++wipes) {
+    sim->ReplaceLedger({});
+    ASSERT_TRUE(sim->RunUntil([&] { return sim->Map().members_size() > 0; }, 30s));
+    EXPECT_TRUE(stamps.insert(sim->ledger().contents().cells.at(meta::keys::kMapStamp)).second);
+    sim->RunFor(20s);
+  }
 }
 
 TEST_P(Story, AnEntryArrivesAgainAfterALaterOne) {

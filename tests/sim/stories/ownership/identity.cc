@@ -200,5 +200,33 @@ TEST_P(Identity, ANodeOnACloneOfARunningMachineIsNoRestart) {
   clone.advertise.clear();
 }
 
+TEST_P(Identity, NorIsItIfItReachesARestartedServerBeforeThatHasReadTheLogs) {
+  Begin();
+  Program& original = sim->nodes()[1];
+  Program& clone = sim->nodes()[2];
+  for (Program* node : {&original, &clone}) {
+    sim->Stop(*node);
+    Until([&] { return !node->running(); });
+    node->cloned = true;
+    node->advertise = original.address;
+  }
+  sim->Start(original);
+  sim->RunFor(3s);
+  const std::vector<std::string> keys = PutOn(original);
+  sim->Start(clone);
+  sim->RunFor(5s);
+  sim->Pause(original);
+  GetParam() % 2 == 0 ? RestartMetas() : Restart(sim->metas()[0]);
+  sim->RunFor(25s);
+  for (const std::string& key : keys) EXPECT_CODE(Remove(key), kOk);
+  sim->Resume(original);
+  sim->RunFor(20s);
+  for (const std::string& key : keys) EXPECT_CODE(Read(key, 1, 10s), kMiss);
+
+  sim->Kill(clone);
+  clone.cloned = false;
+  clone.advertise.clear();
+}
+
 }  // namespace
 }  // namespace rangewell::sim
