@@ -152,3 +152,10 @@ Both runs passed. **The aim of 20 minutes is missed.**
 | In all | 38:41 | 28:20 |
 
 The largest single cost is the simulator under TSan, at about 140 core-minutes.
+
+## A failure that names itself
+
+The causes of three failed stages of `cf6c2b8b` cannot be found any more: only the end of the output was kept, and that was another stage's. A failed run now ends with each failed stage and at most a dozen of its failed tests.
+The table also has the processor time that the host took away during each stage, since starvation was the usual guess and had never been recorded. No retry was added, and no check dropped.
+
+Two further ways to fail showed while eight models worked side by side. SGLang does not start with under 10 GiB of free memory. And a story that waits in a loop of its own spins for ever once a check has failed, since the simulator then stops time.

@@ -9,6 +9,10 @@
 
 **The cause.** `RecencyPolicy::OlderInPlaceOf` takes a replica that is being read in place of one that was just put, if such replicas are at least as many. It asks for no least silence, so a read whose last request came some tens of milliseconds ago counts as paused.
 
-**The fix to try.** Have the client say when a read has ended. An ended read then protects nothing, and the exception in promise 15 can go.
+**Tried.** A read must now have been silent for 250 ms, which `ButNotThoseWhoseReadsAreStillMakingRequests` shows. The tester's script still shows harm, since its reads pause for longer.
+A whole second would undo the other fix. That was kept, since its bug failed reads in plain benchmarks, and this one takes slow links and a node with a handful of objects.
+The lead developer had written this into promise 15 as an exception. The tester judged that a weaker promise, and it was taken out again.
+
+**The fix to try.** Have the client say when a read has ended. An ended read then protects nothing.
 
 **The test.** `test_puts_evict_idle_objects_before_those_in_mid_read` is expected to fail. It passes with the servers of `217af9ec`.

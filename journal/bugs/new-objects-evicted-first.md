@@ -12,8 +12,8 @@
 **The fix.** A count protects for at most 2 s after the last read. And if the first idle replica was used in the last 2 s, the node looks at those that it passed over and at the next 64.
 It takes the least recently used of the idle ones and of those that only a possible long read protects. The latter stay if they are fewer than the idle ones, so a flood of puts still cannot end a long read.
 
-**What it gives up.** Promise 15 said that a long read is safe for a second after each request. That could only be kept by breaking promise 13, since a read that has paused and one that has ended look the same.
-A paused read can now lose its object on a node that turns over within the pause, if long reads hold as many replicas as are idle. What is being sent, or is read twice a second, still goes last.
+**What it gives up.** Promise 15 says that a long read is safe for a second after each request. With today's requests that can only be kept by breaking promise 13, since a read that has paused and one that has ended look the same.
+A read that pauses for 250 ms can now [lose its object](evicted-in-mid-read.md) on a node that turns over within the pause, if long reads hold as many replicas as are idle. What is being sent, or is read twice a second, still goes last.
 
 **Options that were dropped.**
 
@@ -38,3 +38,7 @@ A dump of each victim's neighbours showed counts of 1.2 to 2.9 for objects that 
 | The fix | 0, 0, 0 |
 
 **The cost.** Up to 64 more steps for an eviction, on a node that turns over within 2 s. Both builds took 1.09 to 1.16 CPU-seconds per GB in those runs.
+
+## Still open
+
+A node that turns over within 250 ms, or whose other replicas are all read twice a second, still evicts the new object. The figures above are from before that least pause was added. `slice` was not run again.

@@ -14,7 +14,7 @@ SIZE = 12 << 20
 
 def slowly(data: bytes) -> bytes:
     """Holds up requests, and not the bytes of a put."""
-    time.sleep(0.2 if len(data) < 1000 else 0)
+    time.sleep(0.6 if len(data) < 1000 else 0)
     return data
 
 

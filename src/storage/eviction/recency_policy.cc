@@ -21,6 +21,8 @@ constexpr int kMaxStepsPerCall = 1024;
 // there.
 constexpr Duration kJustUsed = 2s;
 constexpr int kLookAhead = 64;
+// A read that has made a request this lately is taken to be under way, whatever that costs a new object.
+constexpr Duration kLeastPause = 250ms;
 constexpr size_t kSamplesPerTurnover = 1024;
 constexpr size_t kMaxSamples = 16 * kSamplesPerTurnover;
 
@@ -209,8 +211,8 @@ Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, std::span<Entry* const> pass
   for (const Entry* entry : passed_over) weigh(*entry);
   auto next = all_.iterator_to(idle);
   for (int steps = 0; steps < kLookAhead && next != all_.end(); ++steps) weigh(*next++);
-  return more_paused >= 0 && oldest_paused->last_used < oldest_idle->last_used ? *oldest_paused
-                                                                               : *oldest_idle;
+  if (more_paused < 0 || search.now < oldest_paused->last_used + kLeastPause) return *oldest_idle;
+  return oldest_paused->last_used < oldest_idle->last_used ? *oldest_paused : *oldest_idle;
 }
 
 EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {

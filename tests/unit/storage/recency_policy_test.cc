@@ -98,7 +98,7 @@ TEST_F(RecencyPolicyTest, ALongReadKeepsItsObjectBetweenItsRequests) {
 
 TEST_F(RecencyPolicyTest, ANewObjectOutlivesOlderOnesWhoseOneReadHasEnded) {
   constexpr uint64_t kUnread = kCapacity / 4;
-  for (int i = 0; i < 1000; ++i, now_ += 2ms) {
+  for (int i = 0; i < 1000; ++i, now_ += 5ms) {
     Write(1);
     if (written_ <= kUnread) continue;
     ASSERT_TRUE(Read(written_ - kUnread - 1)) << i;
@@ -113,6 +113,15 @@ TEST_F(RecencyPolicyTest, AndThoseThatWereMuchReadSecondsAgo) {
   Write(5);
   for (uint64_t object = kCapacity - 1; object < written_; ++object)
     EXPECT_TRUE(held_.contains(object)) << object;
+}
+
+TEST_F(RecencyPolicyTest, ButNotThoseWhoseReadsAreStillMakingRequests) {
+  Write(4);
+  for (uint64_t object = 0; object < 4; ++object) Read(object), Read(object, /*reads=*/0);
+  now_ += 100ms;
+  Write(1);
+  Evict();
+  EXPECT_FALSE(held_.contains(4));
 }
 
 TEST_F(RecencyPolicyTest, ButAFloodOfThemDoesNotEndALongReadThatFillsMostOfTheNode) {

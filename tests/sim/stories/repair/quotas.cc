@@ -153,7 +153,7 @@ TEST_P(Story, NoPutIsRefusedForAQuotaThatHasJustBeenLifted) {
     ASSERT_TRUE(SetQuota(*sim, 0, kSize).ok());
     sim->RunFor(1s);
     ASSERT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
-    EXPECT_CODE(Put(std::to_string(i)), kOk);
+    ASSERT_TRUE(Put(std::to_string(i)).ok());
   }
 }
 
