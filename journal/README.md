@@ -158,7 +158,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed (open)
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
 - [client-joined-the-wrong-pool.md](bugs/client-joined-the-wrong-pool.md): A client that listed two pools stayed in the wrong one
-- [client-joins-a-pool-at-a-former-address.md](bugs/client-joins-a-pool-at-a-former-address.md): A client goes over to another pool that has a former meta server's address (open)
+- [client-joins-a-pool-at-a-former-address.md](bugs/client-joins-a-pool-at-a-former-address.md): A client goes over to another pool that has a former meta server's address
 - [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
 - [clone-before-the-logs.md](bugs/clone-before-the-logs.md): A clone that reached a restarted meta server first revived removed objects
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
@@ -195,7 +195,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): One failed `stat` closes a SQLite ledger for good (open)
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
-- [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart (open)
+- [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
 - [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner (open)
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one (open)
@@ -203,7 +203,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)
-- [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix (open)
+- [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices (open)
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
 - [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace (open)
@@ -212,7 +212,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied (open)
 - [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
 - [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends (open)
-- [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts (open)
+- [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
 - [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (open)
 - [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk (open)

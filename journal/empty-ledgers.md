@@ -10,7 +10,7 @@ Testers showed [emptied disks](bugs/late-ledger-emptied-disks.md), [dropped memo
 1. The map has a `founding`: 0 if `init` wrote it, and otherwise a random number, new each time that a server founds the pool or founds it again. Nodes keep it, in their labels too.
 2. Only a map that `init` wrote is an order (`IsOrdered`). Between two pools that `init` once made, the later generation still wins, whoever wrote the map last.
 3. A server's own pool does not settle while any member hears a node of another pool, unless that node has seen its own pool alive beside this one. It also waits until nodes have been willing for 4 s.
-4. A node with only disks says whose they are. If no running node speaks for a pool, the server founds that of the disks again, after 30 s.
+4. A node with only disks says whose they are. If no running node speaks for a pool, the server founds a new one after 30 s. At first it took the disks' id, which [mixed two live pools](bugs/new-pool-takes-a-live-pools-id.md).
 5. A disk that was labelled under another founding is *held* (`node/restart/unvouched_drives`). The node forgets its replicas, but writes the old label again until it first saves something there.
 6. When a shard's floor shows a change under the new founding, the held label takes that shard's new mark. The old ledger then finds its log behind that mark, and bars the shard's labels, as after any lost write.
 7. A node with no replica joins a pool that has taken its own pool's place and is serving.
@@ -51,6 +51,6 @@ The 30 s is a guess. It covers the volume that was reported 20 s late, and keeps
 - **A hold gives the disks back only for the shards that did not change.** Under load that is soon none, so a ledger that is over 30 s late still costs the disks their objects. Witnesses with tombstones would mend it.
 - **So does a node that runs on, or keeps its memory, when the old ledger returns.** Its marks are of the other founding, so the logs are repaired, and a repair bars every label.
 - **The first save ends a whole drive's hold,** though it needs only one segment.
-- **A held disk of another pool id takes no marks.** If the operator goes back to that pool's ledger, its objects return, whatever the other pool did with the same keys. So do those of a node that stayed out.
+- **A held disk of another pool id takes no marks,** and only gives up the shards whose floor has risen. If the operator goes back to that pool's ledger, the rest return, whatever the other pool did with the same keys. So do those of a node that stayed out.
 - **A held label gets the mark up to 1.25 s after the change.** A power cut in that time, with the old ledger back at the next boot, undoes the change.
 - **Two pools that `init` made are ranked by the dates of those commands,** unless one replaced the other in its ledger.

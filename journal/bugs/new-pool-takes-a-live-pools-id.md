@@ -1,7 +1,5 @@
 # A new pool takes a live pool's id from a reused disk, and the two mix
 
-**This bug is open.**
-
 **Who found it.** A tester of the fixes, a model.
 
 **How it showed.** With no fault, a node with a disk left pool A. It was started with a new meta server on a new ledger, with no `init`, as the chart does. That pool, B, then had A's id.
@@ -13,6 +11,11 @@
 
 **The cause.** After 30 s, `Membership::WipedPool` founds the pool that a disk names, with the same id and generation, though nothing shows that this pool is dead. `Allegiance::StanceTo` and the client's `SamePool` compare only the id.
 
-**The fix to try.** Give a founding that rests only on disks a new id, with the old one as its parent. Or let it not be the same pool to whoever knows another founding and another ledger.
+**The fix.** After the 30 s the servers found a pool with a new id, and take only the number of shards from the disks, which are held as before. A label of another pool takes no marks, since those would make a live pool repair its logs. It gives up each shard that changes instead, by losing its last lease.
+Keeping the id, and having nodes and clients compare foundings and ledgers, was weighed. But a wiped pool in a new etcd differs in both, and two pools' ledgers can have one name.
 
-**The test.** No test yet.
+**The test.** `APoolDoesNotTakeItsIdFromADisk` fails on all four seeds without the fix. `AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile` is unchanged, and now covers the label of another pool. The tester's three scripts show no harm.
+
+**The cost.** A node with kept memory that comes after those 30 s stays out, as in seed 23002238. If the old ledger then returns, it is not shown to be behind, so the disks of a node that did not run meanwhile serve what the new pool had removed.
+
+**What is left.** By reading, a node that brings a live pool's kept memory to an empty ledger still gives it that pool's id, as it did in `217af9ec`.

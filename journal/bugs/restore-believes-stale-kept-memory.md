@@ -11,4 +11,6 @@
 
 **The fix to try.** Skip that check only if the node's last sync is no earlier than the backup's floor. Or have a custodian free a deposit whenever any user's node asks for it.
 
-**The test.** No test yet.
+**What was tried.** Taking the shortcut only for a node that was synced at the floor or later did not mend the story, and was undone. A remove that leaves no tombstone does not raise the floor.
+
+**The test.** `MemoryOfTheRunBeforeIsStillBelievedAfterARestore` asserts today's behaviour.

@@ -958,6 +958,24 @@ BUGS = [
         "WitnessChanges(held->control, held->control);",
     ),
     Bug(
+        "an empty ledger: its pool takes a disk's id",
+        "src/meta/ownership/membership.cc",
+        "Identity{loop_.Random() | 1, 0, reception_.on_disks->shards}",
+        "reception_.on_disks",
+    ),
+    Bug(
+        "an empty ledger: a disk that is served stays held",
+        "src/node/restart/disk_labels.cc",
+        "std::exchange(found.held, false);",
+        "found.held;",
+    ),
+    Bug(
+        "an empty ledger: a quota that is lifted early returns",
+        "src/meta/ownership/settings.cc",
+        "map.restored_from() == 0 && !map.settings_lost()",
+        "map.restored_from() == 0",
+    ),
+    Bug(
         "an empty ledger: its pool is an order to drop kept memory",
         "src/node/control/allegiance.h",
         "pool.generation() > 0 && pool.founding() == 0",

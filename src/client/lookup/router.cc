@@ -326,6 +326,11 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     if (!proven_ || SamePool(answer->map(), map_)) {
       if (!answer->unconfirmed() && !answer->unproven()) ledger_seen_ = std::max(ledger_seen_, asked);
       Adopt(*answer);
+    } else if (std::ranges::count(seeds_, server.address()) == 0 &&
+               std::ranges::count(map_.members(), server.address(), &wire::Member::address) == 0) {
+      // Any pool may have taken a former member's address. It would be asked in place of the silent servers.
+      if (answer->map().pool_id() != 0) std::erase(former_members_, server.address());
+      return done(false);
     } else if (!answer->unconfirmed() && !answer->unproven()) {
       return ChangePool(*answer, [done] { done(true); });
     }

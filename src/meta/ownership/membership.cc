@@ -216,7 +216,9 @@ void Membership::Found(const StoredMap& stored, const Identity& pool, Ground gro
 std::optional<Identity> Membership::WipedPool() const {
   if (!IsProvisional() || loop_.Now() < pool_first_seen_ + kGatherNodesFor) return std::nullopt;
   if (reception_.of_others > 0) return reception_.orphaned;
-  return loop_.Now() - kAwaitLedgerOfDisksFor >= disks_since_ ? reception_.on_disks : std::nullopt;
+  if (loop_.Now() - kAwaitLedgerOfDisksFor < disks_since_) return std::nullopt;
+  // A disk does not show that its pool is dead. With that pool's id, this one would pass for it.
+  return Identity{loop_.Random() | 1, 0, reception_.on_disks->shards};
 }
 
 // A pool that nobody ordered must not begin while any node may need its ledger, however few such nodes are.

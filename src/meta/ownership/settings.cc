@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::meta {
@@ -63,12 +64,15 @@ void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes)
     quota.set_bytes(limit);
   }
   settings.set_quotas_revision(settings.quotas_revision() + 1);
-  if (map.restored_from() == 0) return;
+  if (map.restored_from() == 0 && !map.settings_lost()) return;
   auto& since = *settings.mutable_set_since();
   const auto earlier = std::ranges::find(since, name_space, &Settings::Quota::name_space);
-  Settings::Quota& noted = earlier != since.end() ? *earlier : *since.Add();
+  if (earlier != since.end()) since.erase(earlier);
+  Settings::Quota& noted = *since.Add();
   noted.set_name_space(name_space);
   noted.set_bytes(bytes);
+  // The settings may never be restored, and the map must not grow for ever.
+  if (map.restored_from() == 0 && since.size() > int{kMaxQuotas}) since.erase(since.begin());
 }
 
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
@@ -93,9 +97,10 @@ void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known) {
   Settings& settings = *map.mutable_settings();
   settings.clear_set_since();
   settings.set_quotas_revision(std::max(settings.quotas_revision(), since.settings().quotas_revision()));
-  for (const auto& quota :
-       since.restored_from() != 0 ? since.settings().set_since() : since.settings().quotas())
-    SetQuota(map, quota.name_space(), quota.bytes());
+  for (const auto& quota : since.settings().set_since()) SetQuota(map, quota.name_space(), quota.bytes());
+  if (since.restored_from() == 0) {
+    for (const auto& quota : since.settings().quotas()) SetQuota(map, quota.name_space(), quota.bytes());
+  }
   for (const wire::Member& member : since.members()) TakeDepartedPlace(map, member);
 }
 

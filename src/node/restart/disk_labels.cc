@@ -157,7 +157,14 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, i
 void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
   for (Found& found : taken_) {
     kept::Shard& label = *found.control.mutable_shards(static_cast<int>(shard));
-    if (!label.from_disk() || LastLeaseOf(label) >= oldest_label) continue;
+    if (!label.from_disk()) continue;
+    if (label.has_last_lease() && LastLeaseOf(label) >= oldest_label) {
+      // The ledger vouches for it after all, as for an older release's label, which names no founding.
+      const bool was_held = std::exchange(found.held, false);
+      if (was_held && taken_.size() == logs_.size() && std::ranges::none_of(taken_, &Found::held))
+        unvouched_ = {};
+      continue;
+    }
     if (!found.held && !std::exchange(found.refused, true)) {
       spdlog::warn(
           "dropping replicas on {}, since the pool no longer knows which changes that disk has missed",
@@ -266,7 +273,9 @@ void DiskLabels::Write() {
   for (Drive& drive : drives_) {
     if (drive.log->away()) continue;
     kept::Control label = LabelFor(*drive.log, control);
-    if (!unvouched_.Relabel(*drive.log, last_number_, control))
+    const auto found = std::ranges::find(taken_, drive.log, &Found::log);
+    const bool vouched = found != taken_.end() && !found->held;
+    if (vouched || !unvouched_.Relabel(*drive.log, last_number_, control))
       disk_.WriteLabel(*drive.log, last_number_, label.SerializeAsString());
     for (kept::Shard& shard : *label.mutable_shards()) shard.clear_mark();
     // One that takes no labels need hold nothing back if nothing rests on its last.

@@ -9,13 +9,17 @@
 namespace rangewell::node {
 namespace {
 
-// The label's own ledger knows nothing of a change that is made meanwhile. The mark will show it that.
+// The label's own ledger knows nothing of a change that is made meanwhile. The mark will show it that. But
+// another pool may be alive, and must not repair its logs for this one's sake, so its label gives the shard
+// up.
 void WitnessChanges(kept::Control& label, const kept::Control& now) {
-  if (label.allegiance().pool_id() != now.allegiance().pool_id() || label.shards_size() != now.shards_size())
-    return;
+  if (label.shards_size() != now.shards_size()) return;
+  const bool same_pool = label.allegiance().pool_id() == now.allegiance().pool_id();
   for (int i = 0; i < label.shards_size(); ++i) {
     kept::Shard& shard = *label.mutable_shards(i);
-    if (now.shards(i).mark().floor().epoch() <= shard.last_lease().epoch()) continue;
+    const uint64_t changed_in = now.shards(i).mark().floor().epoch();
+    if (!same_pool && changed_in > 0) shard.clear_last_lease();
+    if (!same_pool || changed_in <= shard.last_lease().epoch()) continue;
     shard.set_epoch(now.shards(i).epoch());
     shard.set_term(now.shards(i).term());
     *shard.mutable_mark() = now.shards(i).mark();

@@ -3,6 +3,7 @@
 import contextlib
 import sqlite3
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -143,3 +144,42 @@ def test_a_connected_client_still_gives_its_status_once_it_has_heard_another_poo
         theirs.await_ready()
         for _ in range(5):  # Each asks every server.
             assert eventually(pool.status, despite=TRANSIENT)["pool_id"] == own
+
+
+def test_a_client_does_not_go_over_to_a_pool_at_a_former_members_address(
+    start_pool: Callable[..., LocalPool],
+) -> None:
+    cluster = start_pool(nodes=1, replicas=1, metas=2)
+    with rangewell.connect(cluster.processes["meta:0"]["listen"], timeout=PATIENCE) as pool:
+
+        def await_members(count: int) -> None:
+            eventually(lambda: sum(meta["up"] for meta in pool.status()["metas"]) == count, despite=TRANSIENT)
+
+        await_members(2)
+        cluster.terminate("meta:1")
+        await_members(1)
+        cluster.kill("meta:0", "node:0")
+
+        def change(name: str, flag: str, value: str) -> None:
+            argv = cluster.processes[name]["argv"]
+            argv[argv.index(flag) + 1] = value
+
+        # The other pool's ledger has the same name, as in a container.
+        ledger = cluster.ledger_flags()[0].removeprefix("--ledger=")
+        path = Path(ledger.removeprefix("sqlite:"))
+        for file in list(path.parent.glob(f"{path.name}*")):
+            file.rename(file.with_name(f"own-{file.name}"))
+        assert cluster.run("init", "--just-created", "--ledger", ledger).returncode == 0
+        cluster.restart("meta:1")
+        change("node:0", "--pool", address := cluster.processes["meta:1"]["listen"])
+        cluster.add_node("node:1")
+        with eventually(lambda: [rangewell.connect(address)], despite=TRANSIENT)[0] as other:
+            eventually(lambda: [other.put("k", b"theirs")], despite=TRANSIENT)
+        for _ in range(12):
+            with pytest.raises(TRANSIENT):
+                pool.read("k", timeout=0.25)
+
+        change("meta:0", "--ledger", f"sqlite:{path.with_name(f'own-{path.name}')}")
+        change("node:0", "--pool", cluster.processes["meta:0"]["listen"])
+        cluster.restart("meta:0", "node:0")
+        assert eventually(lambda: pool.stat_many(["k"]), despite=TRANSIENT) == [None]

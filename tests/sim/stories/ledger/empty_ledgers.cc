@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "meta/ownership/settings.h"
+#include "meta/ownership/stored_map.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -112,6 +113,32 @@ TEST_P(EmptyLedger, AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile) {
   ASSERT_GT(HeldReplicas(), 0U);
   RebootWith(unmounted);
   EXPECT_CODE(Read("k", 1, 30s), kMiss);
+}
+
+// The disk's pool may be alive elsewhere, and its nodes and clients would take a namesake for it.
+TEST_P(EmptyLedger, APoolDoesNotTakeItsIdFromADisk) {
+  BeginWithADisk();
+  const uint64_t pool = sim->Map().pool_id();
+  RebootWith({});
+  sim->AwaitServing();
+  EXPECT_NE(sim->Map().pool_id(), pool);
+  EXPECT_GT(HeldReplicas(), 0U);
+}
+
+// An older release's label lacks the map's founding too, though the logs vouch for it.
+TEST_P(EmptyLedger, ADiskThatIsServedIsNotHeld) {
+  BeginWithADisk();
+  wire::PoolMap map = sim->Map();
+  map.set_founding(1);
+  LedgerService::Contents contents = sim->ledger().contents();
+  contents.cells[meta::keys::kMap] = *meta::StoredMap::Of(map).cell.value;
+  RebootWith(std::move(contents));
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
+  EXPECT_CODE(Remove("earlier0"), kOk);
+  sim->RunFor(45s);
+  EXPECT_EQ(HeldReplicas(), 0U);
+  Restart(first());
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 
 TEST_P(EmptyLedger, AHeldDiskIsUsedOnceItsRoomIsNeeded) {
@@ -258,6 +285,22 @@ TEST_P(EmptyLedger, AQuotaThatWasLiftedDoesNotReturnAfterAWipe) {
   EXPECT_EQ(Quota("kept"), 2 * kSize);
   EXPECT_EQ(Quota("set later"), kSize);
   for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
+}
+
+// With even seeds the lifting changes nothing at the time.
+TEST_P(EmptyLedger, NorDoesOneThatIsLiftedBeforeAnyServerHasRestoredTheSettings) {
+  Begin();
+  for (const char* name : {"lifted", "kept"}) SetQuota(name, 2 * kSize);
+  sim->RunFor(1s);
+  sim->Pause(sim->metas()[0]);
+  sim->ReplaceLedger({});
+  Restart(sim->metas()[1]);
+  sim->RunFor(30s);
+  if (GetParam() % 2 == 1) SetQuota("lifted", kSize);
+  SetQuota("lifted", std::nullopt);
+  sim->Resume(sim->metas()[0]);
+  Until([&] { return Quota("kept") != 0; });
+  EXPECT_EQ(Quota("lifted"), 0U);
 }
 
 }  // namespace

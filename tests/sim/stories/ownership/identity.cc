@@ -31,6 +31,8 @@ class Identity : public Story {
     }
   }
 
+  bool KeepsARemovedObjectOfTheRunBefore(bool restore);
+
   void StopKeepingMemory(Program& node) {
     sim->StopToRestart(node);
     Until([&] { return node.paused(); });
@@ -118,7 +120,7 @@ TEST_P(Identity, KeptMemoryIsNotTakenForThatOfTheRunBefore) {
   ExpectFoundAndThenRemoved(keys);
 }
 
-TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
+bool Identity::KeepsARemovedObjectOfTheRunBefore(bool restore) {
   Begin({.shards = 1});
   Program& node = sim->nodes()[1];
   const std::string key = PutOn(node).at(0);
@@ -142,14 +144,31 @@ TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
   sim->Kill(Owner(key));
   sim->Kill(node);
   sim->RunFor(20s);
+  if (restore) {  // The backup has the remove.
+    const LedgerService::Contents backup = sim->ledger().contents();
+    RestartMetas();
+    sim->RunFor(20s);
+    sim->ReplaceLedger(backup);
+    sim->RunFor(25s);
+  }
 
   sim->StartWith(node, std::move(copy));
   EXPECT_TRUE(node.Holds(version));
   sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks know of no such replica.
   sim->Resume(node);
   Until([&] { return node.node->store().leases().CoverAll(node.process->Now()); });
-  EXPECT_FALSE(node.Holds(version));
+  const bool kept = node.Holds(version);
   sim.reset();
+  return kept;
+}
+
+TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
+  EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/false));
+}
+
+// A known issue.
+TEST_P(Identity, MemoryOfTheRunBeforeIsStillBelievedAfterARestore) {
+  EXPECT_TRUE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/true));
 }
 
 TEST_P(Identity, NorIsTheRunThatABackupNamesTakenForALaterOne) {
