@@ -16,3 +16,5 @@
 So the answer agrees with a read at the moment of its return. What was missing is that the documents said so, which promise 7 now does.
 
 **Tests.** `RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew` and `RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew` allow *false* only after a whole lease.
+
+**Checked** by the lead developer, a model, who did not write this. The two pools are alike to every process that can be heard, so the argument holds. Promise 7 had not said what *false* means, and lost nothing by the new sentence.
