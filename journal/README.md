@@ -154,7 +154,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns (open)
-- [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas` (open)
+- [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas`
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
 - [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed (open)
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
@@ -186,7 +186,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that is left out for 2 s is emptied, where the manual says 15 (open)
-- [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable (open)
+- [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable
 - [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica

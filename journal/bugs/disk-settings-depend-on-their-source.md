@@ -1,7 +1,5 @@
 # Disk settings are misread in a file or a variable
 
-**This bug is open.**
-
 **Who found it.** A tester of the operator's tools, a model.
 
 **How it showed.** In a node's file:
@@ -17,6 +15,8 @@ The first and third leave a node without its disks, which [then lose their objec
 
 **The cause.** CLI11 checks `needs` while it parses the flags, before the other sources are added (`AddDisks` in `cli/main.cc`). A list is unquoted as a whole, before it is split.
 
-**The fix to try.** Check the settings together, once all sources are merged. Split a list first, and unquote each member.
+**The fix.** `MakeConfigurable` takes every `needs` away from the parser, as it did with `required`, and `Configure` checks them once all sources are merged.
+A file's or a variable's value now reaches its option with its quotes, as a flag's does, so only one place takes them off. `MembersOf` splits the list.
+The same mistake let `RANGEWELL_REPLACE` pass beside `init --just-created`. And as a flag, `--disk '"a,b"'` also made folders with quotes in their names.
 
-**The test.** `test_half_of_a_disks_settings_are_refused_in_a_file_too`, `test_a_disks_flag_is_accepted_beside_its_settings_in_a_file` and `test_quotes_change_no_disks_folder` are expected to fail.
+**The test.** `tests/cluster/program/test_disk_settings.py` gives each case as a flag, as a variable and in a file. Without the fix 16 of its 30 cases fail.

@@ -74,6 +74,11 @@ class CommandLine {
   }
 
  private:
+  struct Need {
+    const CLI::Option* option = nullptr;
+    const CLI::Option* by = nullptr;  // Or else by the command itself.
+  };
+
   CLI::App* Add(const std::string& group, const std::string& name, const std::string& description,
                 std::function<Status()> action) {
     CLI::App* command = app_.add_subcommand(name, description)->group(group);
@@ -82,11 +87,17 @@ class CommandLine {
     return command;
   }
 
-  // Call it once the command has all its options. Those that are required are looked for later, by Configure.
+  // Call it once the command has all its options. The parser sees only flags, so Configure checks their
+  // needs.
   void MakeConfigurable(CLI::App* command) {
-    std::vector<CLI::Option*>& required = configurable_[command];
-    for (CLI::Option* option : command->get_options(&CLI::Option::get_required)) {
-      required.push_back(option->required(false)->description(option->get_description() + " (required)"));
+    std::vector<Need>& needs = configurable_[command];
+    for (CLI::Option* option : command->get_options()) {
+      if (option->get_required())
+        needs.push_back({option->required(false)->description(option->get_description() + " (required)")});
+      for (CLI::Option* needed : option->get_needs()) {
+        option->remove_needs(needed);
+        needs.push_back({needed, option});
+      }
     }
     command
         ->add_option("--config", config_file_,
@@ -110,7 +121,8 @@ class CommandLine {
       try {
         if (option->empty()) option->add_result(setting.value)->run_callback();
       } catch (const CLI::Error& error) {
-        if (setting.value.empty()) return {Code::kInvalid, setting.origin + ": " + name + " has no value"};
+        if (Unwrapped(setting.value).empty())
+          return {Code::kInvalid, setting.origin + ": " + name + " has no value"};
         return {Code::kInvalid, setting.origin + ": " + error.what()};
       }
     }
@@ -120,8 +132,10 @@ class CommandLine {
     if (const auto unknown = VariablesOtherThan(names); !unknown.empty()) {
       spdlog::warn("`rangewell {}` has no setting for {}", command.get_name(), fmt::join(unknown, ", "));
     }
-    for (const CLI::Option* option : configurable_.at(&command)) {
-      if (option->empty()) return {Code::kInvalid, option->get_name() + " is required; see --help"};
+    for (const auto& [option, by] : configurable_.at(&command)) {
+      if (!option->empty()) continue;
+      if (by == nullptr) return {Code::kInvalid, option->get_name() + " is required; see --help"};
+      if (!by->empty()) return {Code::kInvalid, by->get_name() + " requires " + option->get_name()};
     }
     return {};
   }
@@ -323,8 +337,7 @@ class CommandLine {
     init->add_flag(
             "--just-created", init_.just_created,
             "For a launcher that has just made the ledger, at an address where no pool was: serve at once")
-        ->transform(kSwitch)
-        ->excludes("--replace");
+        ->transform(kSwitch);
     init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->transform(kSeconds);
     init->footer(
         "An empty ledger may be a wiped one, so a new pool's meta servers first wait a few seconds for nodes "
@@ -411,10 +424,14 @@ class CommandLine {
   }
 
   void AddDisks(CLI::App* node) {
+    const auto add_disks = [this](const std::vector<std::string>& lists) {
+      for (const std::string& list : lists)
+        std::ranges::move(MembersOf(list), std::back_inserter(node_.disks));
+    };
     CLI::Option* disk =
-        node->add_option("--disk", node_.disks, "Keep what memory evicts in these folders, one on each SSD")
-            ->delimiter(',')
-            ->transform(kText)
+        node->add_option_function<std::vector<std::string>>(
+                "--disk", add_disks, "Keep what memory evicts in these folders, one on each SSD")
+            ->check(kList)
             ->type_name("DIR,...")
             ->default_str("");
     CLI::Option* size = node->add_option("--disk-size", node_.disk_size, "Room to take in each, such as 2TB")
@@ -425,7 +442,7 @@ class CommandLine {
     size->needs(disk);
     node->add_option("--disk-writes-per-day", node_.config.disks.writes_per_day,
                      "Write each at most this many times its --disk-size a day")
-        ->check(CLI::Range(0.001, 1e6))
+        ->transform(Kind(ParseNumber, 0.001, 1e6))
         ->needs(disk);
   }
 
@@ -456,7 +473,7 @@ class CommandLine {
 
   CLI::App app_{"A shared memory pool with verified ranged reads, for LLM serving.", "rangewell"};
   std::map<const CLI::App*, std::function<Status()>> actions_;
-  std::map<const CLI::App*, std::vector<CLI::Option*>> configurable_;  // With their required options.
+  std::map<const CLI::App*, std::vector<Need>> configurable_;
   std::string config_file_;
 
   UpOptions up_;

@@ -67,6 +67,10 @@ def test_a_bad_value_is_refused_by_name(setting: str) -> None:
         rendered(setting)
 
 
+def test_the_chart_runs_as_many_meta_servers_as_it_is_told() -> None:
+    assert rendered("meta.replicas=5")["StatefulSet/pool-meta"]["spec"]["replicas"] == 5
+
+
 def test_a_node_gets_its_hosts_disks(host: Host) -> None:
     settings = "node.disk.paths={/mnt/a,/mnt/b}", "node.disk.size=32Mi"
     manifest = rendered(*settings)["DaemonSet/pool-node"]

@@ -30,7 +30,7 @@ metadata:
   labels: {{ $labels }}
 spec:
   serviceName: {{ .Release.Name }}-meta
-  replicas: 3
+  replicas: {{ .Values.meta.replicas }}
   podManagementPolicy: Parallel
   selector: {matchLabels: {{ $labels }}}
   template:

@@ -43,6 +43,7 @@ Status FoundPool(const InitOptions& options, const std::function<Status()>& keep
 }
 
 Status Init(const InitOptions& options) {
+  if (options.replace && options.just_created) return {Code::kInvalid, "--just-created excludes --replace"};
   const Status status = FoundPool(options, [] { return Status(); });
   if (status.ok()) fmt::print("{} holds a pool; start meta servers on it\n", options.ledger);
   return status;

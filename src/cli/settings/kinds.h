@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "base/values.h"
+#include "cli/settings/settings.h"
 #include "cli/settings/units.h"
 
 namespace rangewell::cli {
@@ -47,6 +48,9 @@ inline CLI::Validator OrEmpty(const CLI::Validator& kind) {
 
 inline const CLI::Validator kText =
     Kind<std::string>([](std::string_view text) { return Result(Unwrapped(text)); });
+inline const CLI::Validator kList(
+    [](const std::string& text) -> std::string { return MembersOf(text).empty() ? "the list is empty" : ""; },
+    "");
 inline const CLI::Validator kSwitch = Kind(ParseSwitch);
 inline const CLI::Validator kCount = Kind(ParseCount, 1, 1 << 16);
 inline const CLI::Validator kSeconds = Kind(ParseSeconds, 0.001, 86400);

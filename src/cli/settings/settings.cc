@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -48,7 +49,7 @@ Result<Settings> ReadSettings(const std::vector<std::string>& names, const std::
       return Status(Code::kInvalid, fmt::format("{}: there is no setting '{}'; this command has {}", origin,
                                                 name, fmt::join(names, ", ")));
     }
-    if (!settings.emplace(name, Setting{Unwrapped(line.substr(equals + 1)), origin}).second) {
+    if (!settings.emplace(name, Setting{std::string(Trimmed(line.substr(equals + 1))), origin}).second) {
       return Status(Code::kInvalid, fmt::format("{}: '{}' is set twice", origin, name));
     }
   }
@@ -62,10 +63,19 @@ Result<Settings> GatherSettings(const std::vector<std::string>& names, const std
   if (!settings.ok()) return settings;
   for (const std::string& name : names) {
     const std::string variable = VariableFor(name);
-    if (const std::string value = FromEnvironment(variable); !value.empty())
+    if (const char* value = std::getenv(variable.c_str()); value != nullptr && !Unwrapped(value).empty())
       (*settings)[name] = {value, variable};
   }
   return settings;
+}
+
+std::vector<std::string> MembersOf(std::string_view list) {
+  const std::string_view first = list.substr(0, list.find(','));
+  const std::string bare = Unwrapped(first) == Trimmed(first) ? Unwrapped(list) : std::string(list);
+  std::vector<std::string> members = absl::StrSplit(bare, ',');
+  std::ranges::transform(members, members.begin(), Unwrapped);
+  std::erase(members, "");
+  return members;
 }
 
 std::vector<std::string> VariablesOtherThan(const std::vector<std::string>& names) {

@@ -11,7 +11,7 @@
 namespace rangewell::cli {
 
 struct Setting {
-  std::string value;
+  std::string value;   // As a flag would have it, with any quotes.
   std::string origin;  // For messages: the variable, or the file and line.
 };
 
@@ -19,6 +19,9 @@ struct Setting {
 // A line that names another is an error.
 Result<std::map<std::string, Setting>> GatherSettings(const std::vector<std::string>& names,
                                                       const std::string& file);
+
+// Splits A,B,... Quotes may be around the list, or around its members.
+std::vector<std::string> MembersOf(std::string_view list);
 
 // The names of the RANGEWELL_ variables that are set, except those of the flags in `names`.
 std::vector<std::string> VariablesOtherThan(const std::vector<std::string>& names);

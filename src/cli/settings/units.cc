@@ -1,5 +1,6 @@
 #include "cli/settings/units.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -53,6 +54,11 @@ Result<uint64_t> ParseSize(std::string_view written) {
     return Status(Code::kInvalid, fmt::format("'{}' does not fit in 64 bits", text));
   }
   return static_cast<uint64_t>(size);
+}
+
+Result<double> ParseNumber(std::string_view text) {
+  if (double number = 0; absl::SimpleAtod(Unwrapped(text), &number) && std::isfinite(number)) return number;
+  return Status(Code::kInvalid, fmt::format("'{}' is not a number such as 3 or 0.5", Trimmed(text)));
 }
 
 Result<Range> ParseRange(const std::string& text) {

@@ -9,6 +9,9 @@
 
 namespace rangewell::cli {
 
+// A finite one, with no unit.
+Result<double> ParseNumber(std::string_view text);
+
 // "4096", "200GB", "1.5 GiB" or "16Gi". GB counts in thousands; GiB, Gi and a bare G count in 1024s.
 Result<uint64_t> ParseSize(std::string_view written);
 
