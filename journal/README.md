@@ -191,7 +191,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
-- [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one (open)
+- [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
 - [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): One failed `stat` closes a SQLite ledger for good (open)
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)

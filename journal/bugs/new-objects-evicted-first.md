@@ -41,4 +41,4 @@ A dump of each victim's neighbours showed counts of 1.2 to 2.9 for objects that 
 
 ## Still open
 
-A node that turns over within 250 ms, or whose other replicas are all read twice a second, still evicts the new object. The figures above are from before that least pause was added. `slice` was not run again.
+[Readers now say when they have ended](evicted-in-mid-read.md), which has replaced the guess about paused reads. A node whose other replicas are all being read still evicts the new object, as promise 15 demands.

@@ -205,19 +205,24 @@ void Store::MakeReadable(Replica& replica, Time now) {
   stats_.object_bytes += replica.size;
 }
 
-Store::Opened Store::Open(const Version& version, Purpose purpose) {
+Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read) {
   const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return {};
-  if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0);
+  if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
   storage::DiskPin copy = disk_->tier().Open(*replica);
   stats_.disk_hits += first ? 1 : 0;
   if (first) disk_->ConsiderPromoting(*replica, copy);
   return {.on_disk = std::move(copy)};
+}
+
+void Store::EndLongRead(const Version& version, uint64_t id) {
+  std::lock_guard lock(mutex_);
+  if (Replica* replica = FindPublished(version)) replica->EndLongRead(id);
 }
 
 Age Store::AgeOf(const Version& version) {
@@ -263,9 +268,9 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (InPolicy(*replica)) policy_->Touch(*replica, replica->last_used);
 }
 
-void Store::NoteReads(Replica& replica, uint32_t reads) {
+void Store::NoteReads(Replica& replica, uint32_t reads, uint64_t long_read) {
   const Time now = hooks_.now();
-  replica.NoteReads(reads, now);
+  replica.NoteReads(reads, now, long_read);
   ReturnToPolicy(replica);
   if (InPolicy(replica)) policy_->Read(replica, now);
   spares_.NoteRead(replica);

@@ -16,6 +16,7 @@ constexpr Duration kFlushIdleAfter = 10ms;
 constexpr size_t kMaxHandshakes = 4;  // With one node.
 constexpr size_t kMaxTold = 64;
 constexpr Duration kTellTimeout = 1s;
+constexpr size_t kMaxUnmentioned = 256;
 
 }  // namespace
 
@@ -109,6 +110,19 @@ void ConnectionPool::Tell(const std::string& node, wire::Message message,
       });
 }
 
+void ConnectionPool::Mention(const std::string& node, wire::Message message) {
+  if (HasIdle(node)) {
+    Connection& connection = *idle_.at(node).back().connection;
+    if (!connection.stream->opening()) {
+      connection.writer.Add(message);
+      connection.writer.Flush(*connection.stream);  // At once, since the client may be about to close.
+      return;
+    }
+  }
+  if (unmentioned_.size() >= kMaxUnmentioned) unmentioned_.clear();  // Their nodes have probably gone.
+  unmentioned_.emplace(node, std::move(message));
+}
+
 bool ConnectionPool::HasIdle(const std::string& node) const {
   auto found = idle_.find(node);
   return found != idle_.end() && !found->second.empty();
@@ -181,14 +195,21 @@ void ConnectionPool::GiveBack(std::unique_ptr<Connection> connection) {
     if (!connection->stream->opening()) line->second.last_heard = loop_.Now();
     LineChanged(line);
   }
-  if (connection->writer.queued() > 0 && std::ranges::count(unflushed_, connection->node) == 0) {
-    if (unflushed_.empty()) flush_timer_->Set(loop_.Now() + kFlushIdleAfter, [this] { FlushIdle(); });
-    unflushed_.push_back(connection->node);
+  while (!unmentioned_.empty() && !connection->stream->opening()) {
+    const auto mention = unmentioned_.extract(connection->node);
+    if (!mention) break;
+    connection->writer.Add(mention.mapped());
   }
+  if (connection->writer.queued() > 0) FlushSoon(connection->node);
   auto& of_node = idle_[connection->node];
   of_node.push_back({std::move(connection), loop_.Now()});
   if (++idle_count_ > max_idle_) CloseOldest();
   if (!timer_->pending()) CloseUnused();
+}
+
+void ConnectionPool::FlushSoon(const std::string& node) {
+  if (unflushed_.empty()) flush_timer_->Set(loop_.Now() + kFlushIdleAfter, [this] { FlushIdle(); });
+  if (std::ranges::count(unflushed_, node) == 0) unflushed_.push_back(node);
 }
 
 // What a full socket does not take leaves with the next request.

@@ -99,6 +99,10 @@ class ConnectionPool {
       const std::string& node, wire::Message message,
       const std::function<void(wire::Answer)>& answered = [](wire::Answer) {});
 
+  // Sends a message that has no answer and may be lost. It opens no connection, but takes one that is idle,
+  // or the next that comes to be.
+  void Mention(const std::string& node, wire::Message message);
+
   // Whether a transfer to `node` should Wait, instead of calling Take.
   bool MustWait(const std::string& node) const;
 
@@ -134,6 +138,7 @@ class ConnectionPool {
   bool IsOutdated(const Connection& connection);
   void LineChanged(Lines::iterator line);
   void ServeWaiting();
+  void FlushSoon(const std::string& node);
   void FlushIdle();
   void CloseOldest();
   void CloseUnused();
@@ -150,6 +155,7 @@ class ConnectionPool {
   boost::unordered_flat_map<std::string, absl::InlinedVector<Idle, 1>> idle_;
   size_t idle_count_ = 0;
   std::vector<std::string> unflushed_;  // Nodes whose idle connections may have bytes queued.
+  std::multimap<std::string, wire::Message> unmentioned_;  // By node.
   std::unique_ptr<io::Timer> flush_timer_;
   std::unique_ptr<io::Timer> timer_;
   std::list<std::unique_ptr<NodeRequest>> told_;  // Last, since they hold connections.

@@ -25,6 +25,7 @@ constexpr size_t kMaxNodesAvoided = 1024;
 constexpr FieldLimit kRead[] = {
     Nested(Read::kVersionFieldNumber),
     Bytes(Read::kPatternsFieldNumber, kMaxExtentsPerRequest* kMaxBytesPerPattern)};
+constexpr FieldLimit kEndRead[] = {Nested(EndRead::kVersionFieldNumber)};
 constexpr FieldLimit kWrite[] = {Key(Write::kKeyFieldNumber), Nested(Write::kVersionFieldNumber)};
 constexpr FieldLimit kSeal[] = {ManifestBytes(Seal::kManifestFieldNumber)};
 constexpr FieldLimit kSmallWrite[] = {Key(SmallWrites::Item::kKeyFieldNumber),
@@ -150,6 +151,8 @@ const Rule* RuleFor(Message::BodyCase type) {
   switch (type) {
     case Message::kRead:
       RW_RULE(Right::kRead, kRead, MayRead(grant, message.read().version()))
+    case Message::kEndRead:
+      RW_RULE(Right::kRead, kEndRead, MayRead(grant, message.end_read().version()))
     case Message::kGetManifest:
       RW_RULE(Right::kRead, {}, MayRead(grant, message.get_manifest()))
     case Message::kRecheck:

@@ -803,6 +803,18 @@ BUGS = [
     ),
     Bug(
         "eviction: a new object goes before one whose read has ended",
+        "src/transfer/jobs/download.cc",
+        "if (fetch.long_read) expecting_more_",
+        "if (false) expecting_more_",
+    ),
+    Bug(
+        "eviction: an object goes between two requests of its read",
+        "src/transfer/jobs/download.cc",
+        ".long_read = permit.chunk.bytes < options_.job.bytes",
+        ".long_read = false",
+    ),
+    Bug(
+        "eviction: a new object goes before an idle one that was passed over during its read",
         "src/storage/eviction/recency_policy.cc",
         "if (!search.in_place_of_oldest) coldest =",
         "if (false) coldest =",

@@ -77,6 +77,12 @@ void IoThread::CancelFetch(uint64_t id) {
   });
 }
 
+void IoThread::Mention(std::string node, wire::Message message) {
+  loop().Post([this, node = std::move(node), message = std::move(message)]() mutable {
+    connections_.Mention(node, std::move(message));
+  });
+}
+
 void IoThread::EndOperations() {
   while (!operations_.empty()) operations_.front().End({Code::kUnavailable, "the client was closed"});
 }

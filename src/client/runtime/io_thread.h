@@ -72,6 +72,7 @@ class IoThread final : public transfer::FetchThread {
   uint64_t StartFetch(transfer::FetchRequest request, io::Loop& home,
                       std::function<void(transfer::FetchResult)> done) override;
   void CancelFetch(uint64_t id) override;
+  void Mention(std::string node, wire::Message message) override;
 
   // For shutting down, with the loops stopped. The first is done on every I/O thread before the second on
   // any.

@@ -13,9 +13,9 @@ constexpr size_t kStalledAnswerBytes = 2 * Session::kMaxUnsent;
 
 // A read counts once, however many requests it makes. A repair is no use of the object, since it copies that
 // whether or not anybody wants it.
-Store::Purpose PurposeOf(const wire::Read& read, RecentReads& recent_reads) {
+Store::Purpose PurposeOf(const wire::Read& read) {
   if (read.copy() && read.relay_depth() == 0) return Store::kNoUse;
-  return recent_reads.Contains(read.read_id()) ? Store::kFurtherRequest : Store::kRead;
+  return read.counted() ? Store::kFurtherRequest : Store::kRead;
 }
 
 }  // namespace
@@ -33,9 +33,9 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const wire::Answer lease =
       read.copy() || read.accept_expired() ? wire::OK : CheckLease(store, version, now);
   if (lease != wire::OK) return {IsOfAnotherNamespace(store, version, grant) ? wire::MISS : lease};
-  const Store::Purpose purpose = PurposeOf(read, session_.worker().egress().reads());
+  const Store::Purpose purpose = PurposeOf(read);
   session_.stream().socket().MarkAsBackground(purpose == Store::kNoUse);
-  auto [replica, on_disk] = store.Open(version, purpose);
+  auto [replica, on_disk] = store.Open(version, purpose, read.long_read() ? read.read_id() : 0);
   auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();
   if (!replica && !on_disk && !relay) return {wire::MISS};
@@ -51,7 +51,8 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const size_t buffers =
       (may_stall ? kStalledAnswerBytes : 0) + (on_disk ? storage::DiskRead::MemoryFor(*extents) : 0);
   if (!session_.Charge(extents->capacity() * sizeof(Extent) + buffers) ||
-      (on_disk && on_disk->log.overloaded(purpose == Store::kFurtherRequest)))
+      (on_disk && on_disk->log.overloaded(purpose != Store::kNoUse &&
+                                          session_.worker().egress().reads().Contains(read.read_id()))))
     return {wire::BUSY};
   from_disk_ = on_disk != nullptr;
   return {wire::OK, std::move(replica), std::move(on_disk), std::move(relay), std::move(*extents)};

@@ -1,6 +1,5 @@
 // The ids of the reads that a node has lately admitted. A read arrives as several requests, on any of the
-// node's threads, and this is how the node counts it once: as one use of the object, and as one member of a
-// crowd.
+// node's threads, and this is how the node takes it for one member of a crowd.
 #pragma once
 
 #include <array>

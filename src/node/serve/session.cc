@@ -59,6 +59,10 @@ void Session::Dispatch(wire::Message& message) {
   switch (message.body_case()) {
     case wire::Message::kRead:
       return message.read().viewer() != 0 ? views_.Start(message.read()) : reads_.Start(message.read());
+    case wire::Message::kEndRead:
+      worker_.store().EndLongRead(wire::VersionOf(message.end_read().version()),
+                                  message.end_read().read_id());
+      return BecomeIdle();
     case wire::Message::kWrite:
       return writes_.Start(message.write());
     case wire::Message::kSmallWrites:

@@ -21,8 +21,6 @@ constexpr int kMaxStepsPerCall = 1024;
 // there.
 constexpr Duration kJustUsed = 2s;
 constexpr int kLookAhead = 64;
-// A read that has made a request this lately is taken to be under way, whatever that costs a new object.
-constexpr Duration kLeastPause = 250ms;
 constexpr size_t kSamplesPerTurnover = 1024;
 constexpr size_t kMaxSamples = 16 * kSamplesPerTurnover;
 
@@ -188,31 +186,18 @@ EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
   return {};
 }
 
-// A node cannot tell a read that has ended from one that has paused. If puts come fast and each is read once,
-// the only idle replicas are those that were just put. So a replica whose only read has been silent for
-// longer goes instead. But it stays if such replicas are fewer than the idle ones, as a long read's in a
-// flood is.
-Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, std::span<Entry* const> passed_over,
-                                       const Search& search) {
-  Replica* oldest_idle = &idle.replica();
-  if (search.now - oldest_idle->last_used >= kJustUsed) return *oldest_idle;
-  Replica* oldest_paused = nullptr;
-  int more_paused = 0;
-  const auto weigh = [&](const Entry& entry) {
-    Replica& replica = entry.replica();
-    if ((search.mark && replica.mark() != search.mark) || search.must_stay(replica)) return;
-    if (replica.followers > idle.replica().followers) return;  // It has its lead for a reason.
-    const bool paused = replica.BeingRead(search.now);
-    if (paused && replica.reads()->Often(search.now)) return;
-    more_paused += paused ? 1 : -1;
-    Replica*& oldest = paused ? oldest_paused : oldest_idle;
-    if (oldest == nullptr || replica.last_used < oldest->last_used) oldest = &replica;
-  };
-  for (const Entry* entry : passed_over) weigh(*entry);
+// Replicas that were passed over during their reads lie behind those that were put meanwhile.
+Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, const Search& search) {
+  Replica* oldest = &idle.replica();
+  if (search.now - oldest->last_used >= kJustUsed) return *oldest;
   auto next = all_.iterator_to(idle);
-  for (int steps = 0; steps < kLookAhead && next != all_.end(); ++steps) weigh(*next++);
-  if (more_paused < 0 || search.now < oldest_paused->last_used + kLeastPause) return *oldest_idle;
-  return oldest_paused->last_used < oldest_idle->last_used ? *oldest_paused : *oldest_idle;
+  for (int steps = 0; steps < kLookAhead && next != all_.end(); ++steps) {
+    Replica& replica = next++->replica();
+    if ((search.mark && replica.mark() != search.mark) || search.must_stay(replica)) continue;
+    if (replica.followers > idle.replica().followers) continue;  // It has its lead for a reason.
+    if (replica.last_used < oldest->last_used && !replica.BeingRead(search.now)) oldest = &replica;
+  }
+  return *oldest;
 }
 
 EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
@@ -234,7 +219,7 @@ EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
     const bool idle = reads < INFINITY && !replica.BeingRead(search.now);
     if (idle || reads < fewest_reads) coldest = {&replica}, fewest_reads = reads;
     if (idle) {
-      if (!search.in_place_of_oldest) coldest = {&OlderInPlaceOf(*next, passed_over, search)};
+      if (!search.in_place_of_oldest) coldest = {&OlderInPlaceOf(*next, search)};
       break;
     }
     passed_over.push_back(&*next);

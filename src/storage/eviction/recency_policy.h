@@ -13,7 +13,6 @@
 
 #include <boost/intrusive/set.hpp>
 #include <deque>
-#include <span>
 
 #include "storage/eviction/policy.h"
 
@@ -78,7 +77,7 @@ class RecencyPolicy final : public EvictionPolicy {
   bool IsYoung(uint64_t used_at) const;
   uint64_t YouthOfSpares() const;
   uint64_t FrontRank() const;  // Of the replicas that are being evicted.
-  Replica& OlderInPlaceOf(Entry& idle, std::span<Entry* const> passed_over, const Search& search);
+  Replica& OlderInPlaceOf(Entry& idle, const Search& search);
   void Insert(Entry& entry, Place place);
   void Move(Entry& entry, Place place);
   void EndYouths();

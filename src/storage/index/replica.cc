@@ -7,27 +7,40 @@
 namespace rangewell::storage {
 namespace {
 
-// An object is being read while each request follows the last within this time.
+// An object is being read while each read follows the last within this time.
 constexpr Duration kLongestPause = 1s;
+// A long read that is silent for longer has probably lost its process.
+constexpr Duration kLongestPauseInARead = 5s;
 // Reads at other copies are reported in batches. A steady two a second never let this count fall below 3.
 constexpr Duration kReadsFadeOver = 2s;
 constexpr double kBeingReadFrom = 3;
 
 }  // namespace
 
-void ReadHistory::Add(uint32_t reads, Time now) {
+void ReadHistory::Add(uint32_t reads, Time now, uint64_t long_read) {
+  if (long_read != 0) {
+    // The read that it displaces keeps its time, since its end would go unnoticed.
+    if (std::exchange(long_read_, long_read) != long_read)
+      in_demand_until_ = std::max(in_demand_until_, long_read_until_);
+    long_read_until_ = now + kLongestPauseInARead;
+  }
+  if (reads == 0) return;
   reads_.Add(now, kReadsFadeOver, reads);
-  if (now < std::exchange(last_read_, now) + kLongestPause) in_demand_until_ = now + kLongestPause;
+  if (now < std::exchange(last_read_, now) + kLongestPause)
+    in_demand_until_ = std::max(in_demand_until_, now + kLongestPause);
+}
+
+void ReadHistory::EndLongRead(uint64_t id) {
+  if (id == long_read_) long_read_until_ = kLongAgo;
 }
 
 double ReadHistory::recent(Time now) const { return reads_.At(now, kReadsFadeOver); }
 
-// A high count takes many seconds to fade, and says nothing once the reads have stopped.
-bool ReadHistory::Often(Time now) const {
+bool ReadHistory::BeingRead(Time now) const {
+  if (now < std::max(in_demand_until_, long_read_until_)) return true;
+  // A high count takes many seconds to fade, and says nothing once the reads have stopped.
   return now < last_read_ + kReadsFadeOver && recent(now) >= kBeingReadFrom;
 }
-
-bool ReadHistory::BeingRead(Time now) const { return now < in_demand_until_ || Often(now); }
 
 Replica::Ptr Replica::Make(std::string_view key, const Version& version) {
   RW_CHECK(key.size() <= UINT16_MAX);
@@ -77,10 +90,14 @@ Holding Replica::ToHolding() const {
           .charge = charge};
 }
 
-void Replica::NoteReads(uint32_t count, Time now) {
+void Replica::NoteReads(uint32_t count, Time now, uint64_t long_read) {
   if (!reads_) reads_ = std::make_unique<ReadHistory>();
-  reads_->Add(count, now);
+  reads_->Add(count, now, long_read);
   last_used = now;
+}
+
+void Replica::EndLongRead(uint64_t id) {
+  if (reads_) reads_->EndLongRead(id);
 }
 
 void Replica::NoteFollowers(uint32_t count) {

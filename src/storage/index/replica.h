@@ -48,19 +48,21 @@ struct Holding {
 // How an object has lately been read, here or at any other copy.
 class ReadHistory {
  public:
-  // A further request of a read that has been counted is 0 reads.
-  void Add(uint32_t reads, Time now);
+  // A further request of a read that has been counted is 0 reads. `long_read` is 0, or the id of a read that
+  // will make further requests.
+  void Add(uint32_t reads, Time now, uint64_t long_read);
+  void EndLongRead(uint64_t id);
   // About the reads of the last two seconds.
   double recent(Time now) const;
-  // Whether it is read twice a second or more.
-  bool Often(Time now) const;
-  // That, or one read of it is making request after request.
+  // Whether it is read twice a second or more, or a long read of it is under way.
   bool BeingRead(Time now) const;
 
  private:
   FadingCount reads_;
   Time last_read_ = kLongAgo;
   Time in_demand_until_ = kLongAgo;
+  uint64_t long_read_ = 0;  // The last to have made a request.
+  Time long_read_until_ = kLongAgo;
 };
 
 struct MemoryCopy;
@@ -89,7 +91,8 @@ class Replica {
   Holding ToHolding() const;
 
   // Counts as a use too.
-  void NoteReads(uint32_t count, Time now);
+  void NoteReads(uint32_t count, Time now, uint64_t long_read = 0);
+  void EndLongRead(uint64_t id);
   const ReadHistory* reads() const { return reads_.get(); }  // Null if it has never been read.
   bool BeingRead(Time now) const { return reads_ && reads_->BeingRead(now); }
   void NoteFollowers(uint32_t count);

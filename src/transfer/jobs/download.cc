@@ -19,6 +19,11 @@ JobSpec AlignedToParts(JobSpec job, const Manifest& manifest) {
 
 uint64_t CallBytes(const JobSpec& job) { return job.call ? job.call->bytes : job.bytes; }
 
+bool FoundTheObject(const FetchResult& result) {
+  return (result.header && result.header->answer == wire::OK) || result.outcome == FetchResult::kQueued ||
+         result.outcome == FetchResult::kCrowded;
+}
+
 Reply ReplyOf(const FetchResult& result) {
   Reply reply = result.timing;
   reply.good_to = result.verified_to;
@@ -80,7 +85,9 @@ void Download::Start(Permit permit) {
     pieces = request->pieces = PiecesBetween(pieces, chunk.begin, chunk.end);
   auto done = [this, request](const FetchResult& result) { Fetched(request, result); };
   request->thread = share ? observer_.SpareThread() : nullptr;
+  if (counted_by_ == 0) counted_by_ = request->permit.id;
   FetchRequest fetch = RequestFor(request->permit, pieces, request->thread == nullptr);
+  if (fetch.long_read) expecting_more_[fetch.node] = request->thread;
   if (request->thread != nullptr) {
     request->id_on_thread = request->thread->StartFetch(std::move(fetch), loop_, done);
   } else {
@@ -98,6 +105,8 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
                        .deadline = std::min(options_.job.deadline, loop_.Now() + kLongestRequest),
                        .call_bytes = CallBytes(options_.job),
                        .read_id = id_,
+                       .counted = permit.id != counted_by_,
+                       .long_read = permit.chunk.bytes < options_.job.bytes,
                        .read_bytes = permit.outlook,
                        .max_delay = permit.max_delay,
                        .insist = insist_,
@@ -130,6 +139,7 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
 void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   const Permit permit = std::move(request->permit);
   requests_.erase(request);
+  if (permit.id == counted_by_ && !FoundTheObject(result)) counted_by_ = 0;
   advanced_ |= result.verified_to > 0;
   cut_short_ |= result.outcome != FetchResult::kDone && result.header && result.header->to_be_confirmed();
   // The node looks for itself, since the damage may have been done on the way.
@@ -148,7 +158,7 @@ void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   if (ending_) return EndOnceQuiet();
   if (orders.complete) {
     ending_ = Ending::kComplete;
-    return observer_.OnEnd(*ending_);
+    return End();
   }
   const bool out_of_sources = orders.out_of_sources;
   has_sources_ &= !out_of_sources;
@@ -195,6 +205,17 @@ void Download::Stop(Ending ending) {
 void Download::EndOnceQuiet() {
   if (!requests_.empty()) return;
   lifetime_.Renew();  // So that it ends only once.
+  End();
+}
+
+void Download::End() {
+  for (const auto& [node, thread] : expecting_more_) {
+    wire::Message message;
+    wire::SetVersion(message.mutable_end_read()->mutable_version(), options_.version);
+    message.mutable_end_read()->set_read_id(id_);
+    thread != nullptr ? thread->Mention(node, std::move(message))
+                      : connections_.Mention(node, std::move(message));
+  }
   observer_.OnEnd(*ending_);
 }
 

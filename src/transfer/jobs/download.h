@@ -19,6 +19,8 @@ class FetchThread {
   virtual uint64_t StartFetch(FetchRequest request, io::Loop& home,
                               std::function<void(FetchResult)> done) = 0;
   virtual void CancelFetch(uint64_t id) = 0;
+  // As ConnectionPool::Mention, on that thread's connections.
+  virtual void Mention(std::string node, wire::Message message) = 0;
 };
 
 // Lives on one loop. It may be destroyed at any time unless it has used another thread: then only after
@@ -98,6 +100,7 @@ class Download {
   void NoteVerified(uint64_t begin, uint64_t end);
   void WatchForIdleness();
   void EndOnceQuiet();
+  void End();
 
   ConnectionPool& connections_;
   io::Loop& loop_;
@@ -109,7 +112,10 @@ class Download {
   Requests requests_;
   bool has_sources_ = false;
   bool insist_ = false;
-  bool cut_short_ = false;  // A chunk has ended without its confirmation.
+  bool cut_short_ = false;   // A chunk has ended without its confirmation.
+  uint64_t counted_by_ = 0;  // The permit whose request stands for the read, unless no node has counted it.
+  // The nodes that expect further requests, each with the thread that last asked it, unless that is this one.
+  std::map<std::string, FetchThread*> expecting_more_;
   std::optional<Ending> ending_;
 
   uint64_t verified_to_;

@@ -88,6 +88,8 @@ void Fetch::Ask() {
   wire::Read& read = *message.mutable_read();
   AskFor(request_.version, request_.pieces, read);
   read.set_read_id(request_.read_id);
+  read.set_counted(request_.counted);
+  read.set_long_read(request_.long_read);
   read.set_read_bytes(request_.read_bytes);
   read.set_max_delay_us(wire::ToMicros(request_.max_delay));
   read.set_copy(request_.copy);

@@ -25,7 +25,9 @@ struct FetchRequest {
   Revocable* access = nullptr;
   Time deadline;
   uint64_t call_bytes = UINT64_MAX;  // That its call reads in all, if that is known.
-  uint64_t read_id = 0;              // These seven are as in wire::Read.
+  uint64_t read_id = 0;              // These nine are as in wire::Read.
+  bool counted = false;
+  bool long_read = false;
   uint64_t read_bytes = 0;
   Duration max_delay{};
   bool insist = false;

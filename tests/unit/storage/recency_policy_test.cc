@@ -9,6 +9,7 @@ namespace rangewell::storage {
 namespace {
 
 constexpr uint64_t kCapacity = 100;
+constexpr uint64_t kLongRead = 7;
 
 // A node of kCapacity pages, whose objects take a page each and are numbered as they are written.
 class RecencyPolicyTest : public testing::Test {
@@ -31,9 +32,9 @@ class RecencyPolicyTest : public testing::Test {
     return replica;
   }
 
-  bool Read(uint64_t object, uint32_t reads = 1) {
+  bool Read(uint64_t object, uint32_t reads = 1, uint64_t long_read = 0) {
     if (!held_.contains(object)) return false;
-    held_[object]->NoteReads(reads, now_);
+    held_[object]->NoteReads(reads, now_, long_read);
     order_.Read(*held_[object], now_);
     return true;
   }
@@ -90,7 +91,7 @@ TEST_F(RecencyPolicyTest, ALongReadKeepsItsObjectBetweenItsRequests) {
   Read(0);
   for (int request = 0; request < 100; ++request) {
     ASSERT_TRUE(held_.contains(0)) << request;
-    Read(0, /*reads=*/0);
+    Read(0, /*reads=*/0, kLongRead);
     now_ += 100ms;
     Write(2 * kCapacity);
   }
@@ -101,8 +102,10 @@ TEST_F(RecencyPolicyTest, ANewObjectOutlivesOlderOnesWhoseOneReadHasEnded) {
   for (int i = 0; i < 1000; ++i, now_ += 5ms) {
     Write(1);
     if (written_ <= kUnread) continue;
-    ASSERT_TRUE(Read(written_ - kUnread - 1)) << i;
-    Read(written_ - kUnread - 1);  // Its owner reports the part that the other holder served.
+    const uint64_t object = written_ - kUnread - 1;
+    ASSERT_TRUE(Read(object, /*reads=*/1, kLongRead)) << i;
+    Read(object, /*reads=*/0, kLongRead);
+    held_[object]->EndLongRead(kLongRead);
   }
 }
 
@@ -115,20 +118,41 @@ TEST_F(RecencyPolicyTest, AndThoseThatWereMuchReadSecondsAgo) {
     EXPECT_TRUE(held_.contains(object)) << object;
 }
 
+TEST_F(RecencyPolicyTest, AndThoseThatWerePassedOverDuringTheirReads) {
+  Write(1);
+  Read(0, /*reads=*/1, kLongRead);
+  now_ += 100ms;
+  Write(2);
+  Evict();
+  held_.at(0)->EndLongRead(kLongRead);
+  Evict();
+  EXPECT_TRUE(held_.contains(2));
+}
+
 TEST_F(RecencyPolicyTest, ButNotThoseWhoseReadsAreStillMakingRequests) {
   Write(4);
-  for (uint64_t object = 0; object < 4; ++object) Read(object), Read(object, /*reads=*/0);
-  now_ += 100ms;
+  for (uint64_t object = 0; object < 4; ++object) Read(object, /*reads=*/1, kLongRead);
+  now_ += 4s;
   Write(1);
   Evict();
   EXPECT_FALSE(held_.contains(4));
+}
+
+TEST_F(RecencyPolicyTest, TheEndOfOneLongReadIsNotThatOfAnother) {
+  for (const uint64_t ended : {kLongRead, kLongRead + 1}) {
+    Replica& replica = Add({.low = ended});
+    Read(ended, /*reads=*/0, kLongRead), Read(ended, /*reads=*/0, kLongRead + 1);
+    replica.EndLongRead(ended);
+    EXPECT_TRUE(replica.BeingRead(now_ + 4s));
+    EXPECT_FALSE(replica.BeingRead(now_ + 5s));
+  }
 }
 
 TEST_F(RecencyPolicyTest, ButAFloodOfThemDoesNotEndALongReadThatFillsMostOfTheNode) {
   Write(3);
   Read(0);
   for (int request = 0; request < 20; ++request) {
-    Read(0, /*reads=*/0);
+    Read(0, /*reads=*/0, kLongRead);
     for (int i = 0; i < 10; ++i, ++written_) {
       now_ += 90ms;
       Evict();
