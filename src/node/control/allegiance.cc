@@ -76,13 +76,17 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
     others_.try_emplace(heartbeat.pool_id(), OtherPool{now}).first->second.servers.insert(address);
   } else if (heartbeat.confirmed_for_us() > 0) {
     if (!IsOutranked(heartbeat.member(), now)) NoteLedger(heartbeat);
-    alive_at_ = std::max(alive_at_, asked);
     // A pool whose servers have all gone over to this one is not alive beside it.
     for (auto& [id, other] : others_) other.servers.erase(address);
     std::erase_if(others_,
                   [](const auto& other) { return other.second.servers.empty() && !other.second.stranger; });
-    for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
+    WasAlive(asked);
   }
+}
+
+void Allegiance::WasAlive(Time at) {
+  alive_at_ = std::max(alive_at_, at);
+  for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
 }
 
 Allegiance::Stance Allegiance::StanceTo(const wire::MetaHeartbeat& heartbeat, bool empty, Time now) const {

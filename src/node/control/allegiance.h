@@ -41,6 +41,7 @@ class Allegiance {
   bool IsStrangerTo(const wire::MetaHeartbeat& heartbeat) const;
 
   void Heard(const wire::MetaHeartbeat& heartbeat, Time now);
+  void WasAlive(Time at);  // A server of its pool was confirmed then or later.
   // Towards the server whose latest heartbeat this is. An `empty` node has no replica.
   Stance StanceTo(const wire::MetaHeartbeat& heartbeat, bool empty, Time now) const;
   void Join(const wire::MetaHeartbeat& heartbeat, Time now);

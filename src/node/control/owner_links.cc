@@ -83,6 +83,9 @@ void OwnerLinks::Resume(kept::Control saved, bool damaged) {
   started_ = Time(Duration(saved.started_ns()));
   resumed_ = loop_.Now();
   allegiance_ = Allegiance(saved.allegiance());
+  former_servers_.emplace(loop_, config_, saved.allegiance(), [this](Time at) {
+    if (resumed_ != kNever) allegiance_.WasAlive(at);
+  });
   shards_ = ShardTable(saved, damaged);
   saved.clear_shards();
   kept_ = std::move(saved);
@@ -189,6 +192,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 
 void OwnerLinks::Heartbeat() {
   if (resumed_ != kNever) MoveIfOnlyStrangersAnswer();
+  resumed_ != kNever ? former_servers_->Ask() : former_servers_.reset();
   if (choosing_) Choose();
   ReportUses();
   activity_.Tick(loop_.Now());
@@ -254,7 +258,8 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_pool_id(allegiance_.pool_id());
   heartbeat.set_generation(allegiance_.generation());
   heartbeat.set_shard_count(static_cast<uint32_t>(shards_.size()));
-  heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()));
+  heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()) &&
+                         (resumed_ == kNever || !former_servers_->MayHaveThePool()));
   heartbeat.set_stranger(allegiance_.IsStrangerTo(link.heartbeat));
   if (const kept::Control* found = disk_labels_ ? disk_labels_->FullestFound() : nullptr) {
     heartbeat.set_disks_pool_id(found->allegiance().pool_id());

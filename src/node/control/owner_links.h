@@ -7,6 +7,7 @@
 #include "node/activity.h"
 #include "node/config.h"
 #include "node/control/allegiance.h"
+#include "node/control/former_servers.h"
 #include "node/control/inventory.h"
 #include "node/control/shard_table.h"
 #include "node/control/trimmer.h"
@@ -121,6 +122,7 @@ class OwnerLinks {
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
   bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;
+  std::optional<FormerServers> former_servers_;  // At least while there is a `resumed_`.
   ShardTable shards_;
   std::optional<DiskLabels> disk_labels_;            // If it has drives.
   kept::Control kept_;                               // Its predecessor's, but for the shards.

@@ -214,6 +214,33 @@ def test_a_node_that_is_given_another_pool_joins_it_empty(start_pool: StartPool)
     assert metric(cluster, "replicas") == 0
 
 
+def test_kept_memory_does_not_give_a_live_pools_id_to_a_new_pool(
+    start_pool: StartPool, tmp_path: Path
+) -> None:
+    cluster, other = start_pool(**ONE_NODE), start_pool(nodes=2, replicas=1, metas=1)
+    objects = fill(cluster)
+    with cluster.connect() as pool:
+        own_id = pool.status()["pool_id"]
+    other.kill("meta:0", *other.names("node"))
+    argv = other.processes["meta:0"]["argv"]
+    argv[argv.index("--ledger") + 1] = f"sqlite:{tmp_path / 'empty.db'}"
+    cluster.terminate(NODE)
+    set_flag(cluster, "--pool", other.address)
+    cluster.restart(NODE)
+    other.restart("meta:0", *other.names("node"))
+
+    def put_in_the_new_pool() -> object:
+        with other.connect() as pool:
+            pool.put("theirs", b"theirs")
+            return pool.status()["pool_id"]
+
+    assert eventually(put_in_the_new_pool, despite=TRANSIENT) != own_id
+    cluster.terminate(NODE)
+    set_flag(cluster, "--pool", cluster.address)
+    start(cluster)
+    assert_readable(cluster, objects)
+
+
 @pytest.mark.parametrize("how", ["SIGINT", "SIGKILL", "drained", "no custodian"])
 def test_a_node_that_stops_for_good_leaves_nothing(start_pool: StartPool, how: str) -> None:
     cluster = start_pool()
