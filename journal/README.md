@@ -193,7 +193,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
 - [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
-- [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): One failed `stat` closes a SQLite ledger for good (open)
+- [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): A passing error closed a SQLite ledger for good, or cost it rows
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
@@ -360,7 +360,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
 - [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
-- [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log freezes a node (open)
+- [first-page-stops-the-pool.md](bugs/first-page-stops-the-pool.md): Flipped bits in a SQLite ledger's first page stopped the pool
+- [socket-names-taken.md](bugs/socket-names-taken.md): Another user took a socket's name, and a node lost its memory or its clients
+- [hangup-frees-kept-memory.md](bugs/hangup-frees-kept-memory.md): SIGHUP freed a node's memory though it had a custodian
+- [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log froze a server
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
 - [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good

@@ -15,6 +15,13 @@ SocketName::SocketName(const std::string& address) {
   size_ = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name.size());
 }
 
+std::optional<uid_t> UserOfPeer(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return peer.uid;
+}
+
 ssize_t SendWithDescriptors(int socket, std::span<const iovec> from,
                             std::span<const Descriptor> descriptors) {
   msghdr message{.msg_iov = const_cast<iovec*>(from.data()), .msg_iovlen = from.size()};

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <sys/un.h>
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ class SocketName {
   sockaddr_un name_{.sun_family = AF_UNIX};
   socklen_t size_;
 };
+
+std::optional<uid_t> UserOfPeer(int socket);
 
 // As sendmsg.
 ssize_t SendWithDescriptors(int socket, std::span<const iovec> from, std::span<const Descriptor> descriptors);

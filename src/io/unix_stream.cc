@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/lifetime.h"
 #include "io/acceptor.h"
+#include "io/tcp/socket_owner.h"
 #include "io/unix_socket.h"
 
 namespace rangewell::io {
@@ -27,6 +28,13 @@ using ControlBuffer = std::array<char, CMSG_SPACE(SocketStream::kMaxAttached * s
 
 Descriptor NewUnixSocket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+// Whether another user has the name of a server that is listening at `address`. No handshake with that user
+// would succeed, but the server's port can be used.
+bool IsUsurped(const Descriptor& connected, const Endpoint& address) {
+  const std::optional<uid_t> user = UserOfPeer(connected.number());
+  return user != geteuid() && user != 0 && user && UserListeningAt(address).value_or(*user) != *user;
 }
 
 class UnixStream final : public SocketStream {
@@ -51,10 +59,13 @@ class UnixStream final : public SocketStream {
     auto held = std::make_shared<Descriptor>(std::move(connected));
     loop.names().Resolve(address, lifetime_.Guard([=, this, &loop](const NameResolver::Found& found) {
       if (!found.ok()) return Fail(found.status().message());
-      if (std::ranges::any_of(*found, &Endpoint::IsOfThisHost))
+      const auto usurped = [&](const Endpoint& each) {
+        return each.IsOfThisHost() && IsUsurped(*held, each);
+      };
+      if (std::ranges::any_of(*found, &Endpoint::IsOfThisHost) && std::ranges::none_of(*found, usurped))
         return Adopt(std::move(*held), std::ranges::any_of(*found, &Endpoint::LeadsToLoopback));
       loop.distant_addresses().insert(address);
-      Fail("a process on this host has taken the name of another host's node");
+      Fail("another process has taken the name of the node's Unix socket");
     }));
   }
 
@@ -111,12 +122,7 @@ class UnixStream final : public SocketStream {
   std::string peer_host() const override { return host_; }
   std::string error() const override { return error_; }
 
-  std::optional<uid_t> peer_user() const override {
-    ucred peer{};
-    socklen_t size = sizeof peer;
-    if (getsockopt(socket_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
-    return peer.uid;
-  }
+  std::optional<uid_t> peer_user() const override { return UserOfPeer(socket_.number()); }
 
   std::optional<bool> dialed_loopback() const override { return dialed_loopback_; }
 
@@ -185,7 +191,7 @@ std::unique_ptr<Stream> ConnectToUnixSocket(EpollLoop& loop, const std::string& 
   if (!made || connect(made.number(), name.data(), name.size()) != 0) return nullptr;
   const std::optional<Endpoint> numeric = Endpoint::Parse(address);
   // Any process may take any free name. Without this check, one could stand in for the nodes of other hosts.
-  if (numeric && !numeric->IsOfThisHost()) return nullptr;
+  if (numeric && (!numeric->IsOfThisHost() || IsUsurped(made, *numeric))) return nullptr;
   auto stream = std::make_unique<UnixStream>(loop, address, UnixStream::End::kDialer);
   numeric ? stream->Adopt(std::move(made), numeric->LeadsToLoopback())
           : stream->AdoptIfOfThisHost(loop, address, std::move(made));

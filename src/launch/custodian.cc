@@ -1,13 +1,19 @@
 #include "launch/custodian.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <list>
+#include <random>
+#include <set>
+#include <thread>
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "io/unix_socket.h"
 
@@ -51,34 +57,71 @@ io::Descriptor WithPatience(int number) {
   return io::Descriptor(number);
 }
 
-io::Descriptor NewSocket() { return WithPatience(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)); }
-
-Result<io::Descriptor> Listen(const std::string& address) {
-  io::Descriptor listener = NewSocket();
-  const io::SocketName name(address);
-  if (bind(listener.number(), name.data(), name.size()) != 0 || listen(listener.number(), SOMAXCONN) != 0)
-    return Failure("listen on the Unix socket @rangewell/" + address);
-  return listener;
+// Any user can take a name that is known in advance. A socket whose name is taken gets a *substitute*: this,
+// and a random number.
+std::string SubstitutePrefix(const std::string& address) {
+  return fmt::format("substitute/{:016x}/", StableHash(address));
 }
 
-uid_t UserOfPeer(const io::Descriptor& socket) {
-  ucred peer{.uid = static_cast<uid_t>(-1)};
-  socklen_t size = sizeof peer;
-  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
-  return peer.uid;
+// Anybody may have made them.
+std::set<std::string> SubstitutesFor(const std::string& address) {
+  const std::string prefix = SubstitutePrefix(address);
+  std::set<std::string> found;
+  std::ifstream sockets("/proc/net/unix");
+  for (std::string line; std::getline(sockets, line);) {
+    if (const size_t at = line.find(prefix); at != std::string::npos) found.insert(line.substr(at));
+  }
+  return found;
 }
 
-// kMiss if nobody listens there.
-Result<io::Descriptor> Connect(const std::string& address) {
-  io::Descriptor socket = NewSocket();
+// kMiss if nobody listens there, and kBusy if its queue is full, which another user's may be for ever.
+Result<io::Descriptor> ConnectAtOnce(const std::string& address) {
+  io::Descriptor made = WithPatience(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   const io::SocketName name(address);
-  if (connect(socket.number(), name.data(), name.size()) != 0) {
-    if (errno != ECONNREFUSED) return Failure("connect to the Unix socket @rangewell/" + address);
+  if (!made || connect(made.number(), name.data(), name.size()) != 0) {
+    if (errno == EAGAIN) return Status(Code::kBusy, "the Unix socket @rangewell/" + address + " is busy");
+    if (errno != ECONNREFUSED && errno != EPROTOTYPE)
+      return Failure("connect to the Unix socket @rangewell/" + address);
     return Status(Code::kMiss, "nothing listens on the Unix socket @rangewell/" + address);
   }
-  if (UserOfPeer(socket) != geteuid())
+  if (io::UserOfPeer(made.number()) != geteuid())
     return Status(Code::kDenied, "the Unix socket @rangewell/" + address + " is another user's");
-  return socket;
+  fcntl(made.number(), F_SETFL, 0);
+  return made;
+}
+
+// To this user's socket of that name, or else its substitute. A failure is that of the name itself.
+Result<io::Descriptor> Connect(const std::string& address, Duration patience = kPatience.tv_sec * 1s) {
+  for (const auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(1ms)) {
+    Result<io::Descriptor> named = ConnectAtOnce(address);
+    if (named.ok()) return named;
+    bool busy = named.status().code() == Code::kBusy;
+    for (const std::string& substitute : SubstitutesFor(address)) {
+      Result<io::Descriptor> other = ConnectAtOnce(substitute);
+      if (other.ok()) return other;
+      busy |= other.status().code() == Code::kBusy;
+    }
+    if (!busy || Clock::now() >= deadline) return named;
+  }
+}
+
+Result<io::Descriptor> Listen(const std::string& address) {
+  if (Connect(address, 0s).ok())
+    return Status(Code::kUnavailable, "this user already listens on the Unix socket @rangewell/" + address);
+  io::Descriptor listener = WithPatience(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  const auto listen_at = [&](const io::SocketName& name) {
+    return bind(listener.number(), name.data(), name.size()) == 0 &&
+           listen(listener.number(), SOMAXCONN) == 0;
+  };
+  if (listen_at(io::SocketName(address))) return listener;
+  if (errno == EADDRINUSE) {
+    spdlog::warn("the name @rangewell/{} is taken, so another is used; `ss -xap` shows who has it", address);
+    std::random_device random;
+    if (listen_at(
+            io::SocketName(fmt::format("{}{:08x}{:08x}", SubstitutePrefix(address), random(), random()))))
+      return listener;
+  }
+  return Failure("listen on the Unix socket @rangewell/" + address);
 }
 
 io::Descriptor Accept(const io::Descriptor& listener) {
@@ -113,7 +156,7 @@ Status Tell(const std::string& name, std::string text, std::span<const io::Descr
 // Says whether the deposit is over.
 bool HandOver(const Deposit& deposit) {
   const io::Descriptor claimant = Accept(deposit.listener);
-  const uid_t user = UserOfPeer(claimant);
+  const std::optional<uid_t> user = io::UserOfPeer(claimant.number());
   // Root gets nothing either, but may well be running a node there.
   if (user != geteuid() && user != 0) return false;
   if (user == geteuid() && Send(claimant, {kParcel}, {&deposit.parcel, 1})) {
@@ -125,7 +168,7 @@ bool HandOver(const Deposit& deposit) {
 }
 
 void Serve(const io::Descriptor& node, const CustodianOptions& options, std::list<Deposit>& deposits) {
-  if (UserOfPeer(node) != geteuid()) return;
+  if (io::UserOfPeer(node.number()) != geteuid()) return;
   Message message = Receive(node);
   if (message.text.starts_with(kDeposit) && message.descriptors.size() == 2) {
     deposits.push_back({message.text.substr(1), std::move(message.descriptors[0]),

@@ -6,7 +6,8 @@
 // after the node's port. Whichever node next binds that port connects there, and the first connection ends
 // the deposit, even if that node gives up waiting. So no deposit outlives another run of its node.
 //
-// The sockets are in Linux's abstract namespace, and each side deals only with its own user. A custodian goes
+// The sockets are in Linux's abstract namespace, and each side deals only with its own user. One whose
+// name another user has taken gets a random one, and is found in the kernel's list. A custodian goes
 // on running through upgrades, so later releases must go on speaking to this one.
 #pragma once
 

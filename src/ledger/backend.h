@@ -23,6 +23,7 @@ class Backend {
   virtual Space space() const = 0;
   virtual std::vector<std::string> addresses() const = 0;
   virtual std::vector<std::string> vetted_addresses() const { return addresses(); }
+  virtual bool closed() const { return false; }
 };
 
 // Past this many unfinished calls of one urgency, further ones get no answer, at once.

@@ -100,6 +100,8 @@ class Ledger {
   virtual std::vector<std::string> addresses() const = 0;
   // Those of them at which this very ledger has answered. Any other may be another ledger's.
   virtual std::vector<std::string> vetted_addresses() const { return addresses(); }
+  // Whether this process will never get an answer from it again, though a new one may.
+  virtual bool closed() const { return false; }
 };
 
 }  // namespace rangewell::ledger

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
 #include "io/descriptor.h"
+#include "monitor/log_writer.h"
 
 namespace rangewell::monitor {
 namespace {
@@ -49,6 +51,13 @@ Result<node::ReplicaObserver> OpenReplicaLog(const std::string& path) {
   if (!*file) {
     return Status(Code::kInvalid, fmt::format("cannot open the replica log {}: {}. Choose another path", path,
                                               std::generic_category().message(errno)));
+  }
+  if (struct stat kind{}; fstat(file->number(), &kind) == 0 && !S_ISREG(kind.st_mode)) {
+    const LogWriter writer(file->number(), [keep_open = file, path](size_t lines) {
+      spdlog::error("the replica log {} is missing {} lines, since it was not being read", path, lines);
+      return std::string();
+    });
+    return node::ReplicaObserver([writer](const node::ReplicaEvent& event) { writer.Write(LineFor(event)); });
   }
   return node::ReplicaObserver([file, path, warned = false](const node::ReplicaEvent& event) mutable {
     const std::string line = LineFor(event);

@@ -146,9 +146,6 @@ Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config co
         });
     if (local.ok()) {
       node->local_listener_ = std::move(*local);
-    } else if (const auto keys = access::KeysOf(config.credentials); keys->only_user && !keys->secrets) {
-      // Its clients would give their objects to whoever has that name.
-      return Status(Code::kUnavailable, local.status().message() + ". `ss -xlp` shows who has that name");
     } else {
       spdlog::error(
           "{}. Clients on this host cannot share its memory; `ss -xlp` shows who else has that name.",

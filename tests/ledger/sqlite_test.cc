@@ -2,6 +2,7 @@
 #include <sqlite3.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <fstream>
 #include <set>
 
@@ -288,6 +289,71 @@ TEST_F(SqliteLedgerFile, AFlippedBitInTheFirstPageChangesNothing) {
     ASSERT_TRUE(Has(ledger, Cells(10, 40)));
     ASSERT_EQ(ledger.Read({"a", "b"})->revision, revision + 1);
   }
+}
+
+TEST_F(SqliteLedgerFile, NorDoSeveral) {
+  BlockingLedger(address_).Apply({{}, Cells(10, 30)});
+  std::string bytes = Load();
+  for (const size_t at : {0, 16, 21, 100, 103, 4000}) bytes[at] = static_cast<char>(bytes[at] ^ 5);
+  Store(bytes);
+  BlockingLedger ledger(address_);
+  ASSERT_TRUE(Write(ledger, Cells(30, 40)));
+  ASSERT_TRUE(Has(ledger, Cells(10, 40)));
+}
+
+TEST_F(SqliteLedgerFile, NorDoesOneThatFlipsWhileItIsOpen) {
+  BlockingLedger(address_).Apply({{}, Cells(10, 30)});
+  const std::string sound = Load();
+  for (int at = 0; at < 124; ++at) {
+    SCOPED_TRACE(at);
+    Store(sound);
+    std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);  // It outlives the locks.
+    BlockingLedger ledger(address_);
+    ASSERT_TRUE(Write(ledger, Cells(30, 35)));
+    sqlite3* other = nullptr;  // After this, every page is read from the file again.
+    sqlite3_open(path_.c_str(), &other);
+    ASSERT_EQ(sqlite3_exec(other, "PRAGMA wal_checkpoint(TRUNCATE)", nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(other);
+    const int byte = file.seekg(at).get();
+    file.seekp(at).put(static_cast<char>(byte ^ 1 << at % 8)).flush();
+    ASSERT_TRUE(Write(ledger, Cells(35, 40)));
+    ASSERT_TRUE(Has(ledger, Cells(10, 40)));
+  }
+}
+
+// SQLite reports such an error as damage.
+TEST_F(SqliteLedgerFile, ReadErrorsThatPassCostNoRow) {
+  BlockingLedger(address_).Apply({{}, Cells(100, 200)});
+  static std::atomic<int> failures;
+  const auto read = +[](int file, void* into, size_t size, off_t at) -> ssize_t {
+    const ssize_t got = pread(file, into, size, at);
+    const std::string_view page(static_cast<char*>(into), std::max<ssize_t>(got, 0));
+    if (page.find("key150vv") == std::string_view::npos || page[0] == kInner || failures-- <= 0) return got;
+    errno = EIO;
+    return -1;
+  };
+  sqlite3_vfs* const system = sqlite3_vfs_find(nullptr);
+  for (const char* call : {"pread", "pread64"})
+    system->xSetSystemCall(system, call, reinterpret_cast<sqlite3_syscall_ptr>(read));
+  for (int count = 1; count < 50 && !HasFailure(); ++count) {
+    failures = count;
+    BlockingLedger ledger(address_);
+    failures = 0;
+    EXPECT_TRUE(Has(ledger, Cells(100, 200))) << count;
+  }
+  system->xSetSystemCall(system, nullptr, nullptr);
+}
+
+TEST_F(SqliteLedger, ItAnswersAgainWhenItsFileIsBack) {
+  BlockingLedger ledger(address_);
+  ASSERT_EQ(ledger.Apply({{}, {{"a", "1"}}}).outcome, Outcome::kCommitted);
+  std::filesystem::rename(path_, folder_ / "aside");
+  EXPECT_FALSE(ledger.Read({"a", "z"}));
+  std::filesystem::create_symlink(path_, path_);
+  EXPECT_FALSE(ledger.Read({"a", "z"}));
+  std::filesystem::rename(folder_ / "aside", path_);
+  ASSERT_TRUE(ledger.Read({"a", "z"}));
+  EXPECT_EQ(ledger.Get("a"), "1");
 }
 
 TEST_F(SqliteLedger, AFileWithNoMirrorKeepsItsCells) {

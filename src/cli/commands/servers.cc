@@ -23,6 +23,7 @@
 #include "launch/process.h"
 #include "ledger/open.h"
 #include "meta/server.h"
+#include "monitor/log_writer.h"
 #include "monitor/replica_log.h"
 #include "monitor/sites.h"
 #include "node/node.h"
@@ -70,6 +71,7 @@ Result<ServerProcess> Prepare(const std::string& listen, const std::string& adve
     return Status(Code::kInvalid, "TLS needs all of --tls-ca, --tls-cert and --tls-key");
   }
   const StopSignals stop(more_signals);
+  monitor::DecoupleStandardError();
   launch::RaiseOpenFileLimit();
   const std::string host(HostOf(advertise.empty() ? listen : advertise));
   auto keys =
@@ -180,7 +182,7 @@ Status RunNode(const NodeOptions& options) {
   threads.Start();
   (*node)->Join(ClaimMemory(**node, options.custodian));
 
-  const bool may_restart = AwaitStop(**node, process->stop) == SIGTERM && !options.custodian.empty() &&
+  const bool may_restart = AwaitStop(**node, process->stop) != SIGINT && !options.custodian.empty() &&
                            HasCustodian(options.custodian);
   std::promise<bool> said, closed;
   threads.loops().front()->Post([&] {
@@ -201,6 +203,7 @@ Status RunNode(const NodeOptions& options) {
 
 Status RunCustodian(const launch::CustodianOptions& options) {
   const StopSignals stop;
+  monitor::DecoupleStandardError();
   launch::RaiseOpenFileLimit();  // It also limits the descriptors that this user's sockets may hold.
   return launch::RunCustodian(options, [&] { return stop.WaitFor(0s) != 0; });
 }
@@ -225,7 +228,7 @@ Status RunMeta(const MetaOptions& options) {
   if (!ledger.ok()) return ledger.status();
   auto server = meta::Server::Start(loop, **ledger, config);
   if (!server.ok()) return server.status();
-  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, loop, config.credentials));
+  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, **ledger, loop, config.credentials));
   if (!http.ok()) return http.status();
   spdlog::info("meta server on {} with ledger {}", (*server)->address(), options.ledger);
   threads.Start();

@@ -76,6 +76,10 @@ std::optional<uid_t> OwnerByProc(const Endpoint& from, const Endpoint& to) {
   return std::nullopt;
 }
 
+std::optional<uid_t> UserListeningAt(const Endpoint& address) {
+  return OwnerBySockDiag(address, *Endpoint::Parse(address.family() == AF_INET6 ? "[::]:0" : "0.0.0.0:0"));
+}
+
 std::optional<uid_t> UserAtOtherEnd(int socket) {
   const auto local = Endpoint::LocalOf(socket);
   const auto peer = Endpoint::PeerOf(socket);

@@ -14,4 +14,7 @@ std::optional<uid_t> OwnerByProc(const Endpoint& from, const Endpoint& to);
 // By whichever of those works here.
 std::optional<uid_t> UserAtOtherEnd(int socket);
 
+// Whose listener a connection to this address of this host would reach. None if the kernel will not say.
+std::optional<uid_t> UserListeningAt(const Endpoint& address);
+
 }  // namespace rangewell::io

@@ -1,5 +1,6 @@
 #include "ledger/sqlite/sqlite.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
@@ -10,6 +11,7 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "io/descriptor.h"
 #include "ledger/sqlite/sqlite_first_page.h"
 #include "ledger/sqlite/sqlite_tables.h"
 #include "ledger/worker.h"
@@ -25,6 +27,9 @@ constexpr Duration kUrgentLockPoll = 100us;
 constexpr Duration kBulkLockPoll = 1ms;
 
 constexpr Duration kRetryMendingAfter = 10s;
+constexpr Duration kReconnectAfter = 1s;
+
+constexpr std::array kFileSuffixes = {"", "-wal", "-shm"};
 
 // The same query of both tables.
 class Rows {
@@ -95,11 +100,9 @@ class Connection {
     try {
       db_ = OpenDatabase(path);
       MendFirstPage(db_.get());
-      sqlite3_busy_handler(
-          db_.get(), [](void* self, int) { return static_cast<Connection*>(self)->WaitForLock() ? 1 : 0; },
-          this);
       RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
-        Execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE");
+        Configure(db_.get());
+        Execute("BEGIN IMMEDIATE");
         CreateTables(db_.get());
         Execute("COMMIT");
       });
@@ -111,11 +114,16 @@ class Connection {
                                   "); name a file in a folder that exists and can be written"};
     }
     path_ = sqlite3_db_filename(db_.get(), "main");
-    files_ = IdentifyFiles();
+    for (const char* suffix : kFileSuffixes) {  // Closing this kind of descriptor releases no lock.
+      if (!files_.emplace_back(open((path_ + suffix).c_str(), O_PATH | O_CLOEXEC)))
+        return {Code::kUnavailable, fmt::format("cannot look at the ledger's file {}{}: {}", path_, suffix,
+                                                std::generic_category().message(errno))};
+    }
     return {};
   }
 
   const std::string& path() const { return path_; }
+  bool closed() const { return closed_; }  // Any thread may ask.
 
   // A key that is damaged in the file is out of order in SQLite's tree. Scans then stop short, and searches
   // for its neighbours go astray, all without an error. A row with a damaged header fails them all.
@@ -146,7 +154,26 @@ class Connection {
   }
 
  private:
-  using FileIds = std::array<std::pair<dev_t, ino_t>, 3>;
+  void Configure(sqlite3* db) {
+    sqlite3_busy_handler(
+        db, [](void* self, int) { return static_cast<Connection*>(self)->WaitForLock() ? 1 : 0; }, this);
+    sqlite::Execute(db, "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL");
+  }
+
+  // A connection remembers what it has read, such as a damaged header that forbids writing. If no new one can
+  // be had, the old one stays.
+  void Reconnect() {
+    if (std::chrono::steady_clock::now() < next_reconnection_ || !FilesInPlace()) return;
+    next_reconnection_ = std::chrono::steady_clock::now() + kReconnectAfter;
+    try {
+      if (!MendFirstPageInUse(db_.get())) return;
+      Database fresh = OpenDatabase(path_, SQLITE_OPEN_READWRITE);
+      Configure(fresh.get());
+      if (FilesInPlace()) db_ = std::move(fresh);
+    } catch (const Failure& failure) {
+      NoteFailure(failure.what());
+    }
+  }
 
   Commit Transact(const Transaction& transaction) {
     if (const std::optional<Commit> commit = TransactIfSound(transaction)) return *commit;
@@ -245,7 +272,8 @@ class Connection {
     try {
       RetryWhileLocked(deadline, work);
     } catch (const Failure& failure) {
-      if (!std::exchange(failing_, true)) spdlog::warn("ledger {}: {}", path_, failure.what());
+      NoteFailure(failure.what());
+      if (!failure.locked) Reconnect();
       if (failure.malformed && std::chrono::steady_clock::now() >= next_mending_) {
         next_mending_ = std::chrono::steady_clock::now() + kRetryMendingAfter;
         Run(deadline, [&] { Rebuild(db_.get()); });  // Some damage fails writes, and shows in no scan.
@@ -278,33 +306,45 @@ class Connection {
 
   void Execute(const char* sql) { sqlite::Execute(db_.get(), sql); }
 
-  FileIds IdentifyFiles() const {
-    auto identify = [&](const char* suffix) {
-      struct stat file {};
-      stat((path_ + suffix).c_str(), &file);
-      return std::pair(file.st_dev, file.st_ino);
-    };
-    return {identify(""), identify("-wal"), identify("-shm")};
+  void NoteFailure(std::string_view what) {
+    if (!std::exchange(failing_, true)) spdlog::warn("ledger {}: {}", path_, what);
   }
 
+  // A path that leads nowhere proves nothing, since its folder may be back in a moment.
   bool FilesInPlace() {
-    if (db_ && IdentifyFiles() != files_) {
-      spdlog::error("ledger {} was deleted or replaced while in use; restart this server", path_);
-      // Closing would otherwise delete, by name, the log of whichever ledger is there now.
-      sqlite3_db_config(db_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-      db_.reset();
+    bool in_place = true;
+    for (size_t i = 0; i < files_.size() && !closed_; ++i) {
+      struct stat ours {};
+      struct stat named {};
+      const bool known = fstat(files_[i].number(), &ours) == 0;
+      const bool found = known && stat((path_ + kFileSuffixes.at(i)).c_str(), &named) == 0;
+      if (!found) NoteFailure(std::generic_category().message(errno));
+      if (found ? named.st_dev != ours.st_dev || named.st_ino != ours.st_ino : known && ours.st_nlink == 0)
+        Close();
+      in_place &= found;
     }
-    return db_ != nullptr;
+    return in_place && !closed_;
+  }
+
+  void Close() {
+    spdlog::error("ledger {} was deleted or replaced while in use; restart this server", path_);
+    // Closing would otherwise delete, by name, the log of whichever ledger is there now.
+    sqlite3_db_config(db_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    db_.reset();
+    files_.clear();
+    closed_ = true;
   }
 
   const Duration lock_poll_;
   const std::atomic<bool>& stopping_;
   Database db_{nullptr, &sqlite3_close};
   std::string path_;
-  FileIds files_{};
+  std::vector<io::Descriptor> files_;  // In the order of kFileSuffixes.
+  std::atomic<bool> closed_ = false;
   bool failing_ = false;
   Deadline deadline_{};  // Of the work in hand.
   Deadline next_mending_{};
+  Deadline next_reconnection_{};
 };
 
 class Sqlite final : public Backend {
@@ -336,6 +376,7 @@ class Sqlite final : public Backend {
   // The file has no limit and keeps no history. The quota is for the sake of the meta servers' memory.
   Space space() const override { return {.quota = Space::kDefaultQuota}; }
   std::vector<std::string> addresses() const override { return {urgent_.connection.path()}; }
+  bool closed() const override { return urgent_.connection.closed() || bulk_.connection.closed(); }
 
  private:
   struct IoThread {

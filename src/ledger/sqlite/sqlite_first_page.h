@@ -6,8 +6,11 @@
 
 namespace rangewell::ledger::sqlite {
 
-// Puts it right if just one bit is wrong. Call it before anything is read through `db`. It does nothing while
-// the file is in use, when the log has the copy of that page that counts.
+// Puts it right if only a few bits are wrong. Call it before anything is read through `db`. It does nothing
+// while the file is in use.
 void MendFirstPage(sqlite3* db);
+// The same, through a connection that has used the file. A copy of the page in the write-ahead log stays as
+// it is. Says whether the page in the file is now sound.
+bool MendFirstPageInUse(sqlite3* db);
 
 }  // namespace rangewell::ledger::sqlite

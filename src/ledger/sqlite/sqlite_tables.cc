@@ -117,11 +117,24 @@ std::vector<int64_t> RevisionCopies(sqlite3* db) {
   return copies;
 }
 
+// SQLite reports a failed read as damage.
+void ThrowIfAReadHasFailed(sqlite3* db) {
+  for (const int which : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+    sqlite3_file* file = nullptr;
+    int error = 0;
+    sqlite3_file_control(db, "main", which, &file);
+    if (file && file->pMethods) file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &error);
+    if (error != 0) throw Failure(SQLITE_IOERR, std::generic_category().message(error).c_str());
+  }
+}
+
 std::vector<Cell> BestCells(sqlite3* db, uint64_t revision) {
   for (const char* table : {"cells", "mirror"}) {
     if (auto cells = CellsIfWhole(db, table, Digest(db) ^ TermOf(revision))) return std::move(*cells);
   }
-  return WithDistinctKeys(ReadableCells(db));
+  std::vector<Cell> readable = ReadableCells(db);
+  ThrowIfAReadHasFailed(db);  // The other rows may be sound.
+  return WithDistinctKeys(std::move(readable));
 }
 
 void Salvage(sqlite3* damaged, sqlite3* fresh) {

@@ -1,7 +1,6 @@
 """A pool without a secret serves only the user who started it."""
 
 import os
-import socket
 from collections.abc import Callable
 
 import pytest
@@ -169,13 +168,3 @@ def test_nor_after_its_certificates_have_changed(start_pool: Callable[..., Local
     authority.chmod(0o644)
     code = f"import os; os.chdir({str(cluster.directory)!r})" + CONNECT_AS_ANOTHER
     assert "only its own user" in run_python(code, cluster.address, RANGEWELL_TLS_CA="ca.pem")
-
-
-def test_a_node_does_not_start_while_its_sockets_name_is_taken(start_pool: Callable[..., LocalPool]) -> None:
-    cluster = start_pool(nodes=1, replicas=1, metas=1)
-    cluster.kill("node:0")
-    with socket.socket(socket.AF_UNIX) as other:
-        other.bind(f"\0rangewell/{cluster.processes['node:0']['listen']}")
-        result = run_program(*cluster.processes["node:0"]["argv"][1:])
-    assert result.returncode == 3
-    assert b"who has that name" in result.stderr
