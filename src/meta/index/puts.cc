@@ -133,8 +133,11 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
   if (NodesAreAttaching() || (domains.size() < ever_seen && services_.roster.young()))
     return wire::ResponseMessage(wire::RETRY, "nodes are still reporting to the key's owner");
   // If this server was the one that was away, the nodes are still looking for it.
+  const Time hearing_since = services_.roster.connected_since();
+  const Time back_since =
+      std::max(services_.membership.confirmed_since(), hearing_since < kNever ? hearing_since : kLongAgo);
   if (ever_seen >= replicas && !std::ranges::all_of(services_.roster.nodes(), &NodeInfo::up) &&
-      services_.loop.Now() - Roster::kReconnectTime < services_.membership.confirmed_since())
+      services_.loop.Now() - Roster::kReconnectTime < back_since)
     return wire::ResponseMessage(wire::RETRY, "nodes are still looking for the key's owner");
   if (ever_seen < replicas) {
     // Unless the caller asked for that many, it is the pool that is at fault.

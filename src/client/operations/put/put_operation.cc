@@ -55,7 +55,8 @@ void PutOperation::Place() {
   for (const std::string& node : slow) place.add_avoid(node);
   const size_t kept = place.keep_size();
   AskOwner(std::move(call),
-           [this, kept, replaced, avoided_slow = !slow.empty()](const wire::Response& response, bool) {
+           [this, kept, replaced, avoided_slow = !slow.empty()](const wire::Response& response, bool heard) {
+             NoteOwnersAnswer(response, heard);
              if (response.answer() == wire::OK) {
                replica_count_ = kept + response.nodes_size();
                return Replace(replaced, response);
@@ -67,6 +68,14 @@ void PutOperation::Place() {
              for (Replica& replica : replicas_) replica.overdue = false;
              replicas_.empty() ? Place() : Proceed();
            });
+}
+
+// A put that waits for a fault to end is in no queue, and its wait must not have later ones refused.
+void PutOperation::NoteOwnersAnswer(const wire::Response& response, bool heard) {
+  if (!heard) retries_.OwnerWasSilent(loop().Now());
+  if (!ticket_ || (heard && response.answer() != wire::RETRY)) return;
+  context_.admission.Withdraw(*ticket_, loop().Now());
+  ticket_.reset();
 }
 
 void PutOperation::Replace(const std::vector<std::string>& overdue, const wire::Response& response) {
@@ -102,6 +111,9 @@ void PutOperation::LookAgain() {
 void PutOperation::Placed(const wire::Response& response) {
   if (response.answer() == wire::EXISTS) return Exists(response);
   if (response.rechecking() && retries_.AwaitsRecheck(loop().Now()))
+    return Pause(response.reason(), [this] { Place(); });
+  if (response.answer() == wire::UNAVAILABLE && retries_.failed_nodes().empty() &&
+      retries_.NodesMayBeReturning(loop().Now()))
     return Pause(response.reason(), [this] { Place(); });
   const bool too_few = response.answer() == wire::UNAVAILABLE || response.answer() == wire::INVALID;
   if (too_few && !retries_.failed_nodes().empty()) {
@@ -203,6 +215,7 @@ void PutOperation::Commit() {
 }
 
 void PutOperation::Committed(const wire::Response& response, bool heard) {
+  NoteOwnersAnswer(response, heard);
   bool stored = response.answer() == wire::OK;
   const bool aborted = response.answer() == wire::MISS;
   const bool incomplete =

@@ -35,6 +35,7 @@ class PutOperation final : public ChangeOperation {
   void Replace(const std::vector<std::string>& overdue, const wire::Response& response);
   void SettleForSlowNodes();
   void LookAgain();
+  void NoteOwnersAnswer(const wire::Response& response, bool heard);
   void Placed(const wire::Response& response);
   IoThread& IoThreadForUpload() const;
   void StartUpload(const std::string& node, uint64_t incarnation);
@@ -51,7 +52,7 @@ class PutOperation final : public ChangeOperation {
 
   const std::shared_ptr<PutSource> source_;
   const Time deadline_;
-  const std::optional<Admission::Ticket> ticket_;
+  std::optional<Admission::Ticket> ticket_;
   PutOptions options_;
 
   Version version_;

@@ -56,6 +56,10 @@ bool PutRetries::AwaitsRecheck(Time now) {
   return now < rechecking_since_ + kAwaitRecheckFor;
 }
 
+bool PutRetries::NodesMayBeReturning(Time now) const {
+  return now < owner_silent_at_ + kSilenceLimit + kLongestRedialPause;
+}
+
 bool PutRetries::ReplacedEnough() { return ++replacements_ >= kMaxReplacements; }
 
 }  // namespace rangewell::client

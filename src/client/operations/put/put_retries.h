@@ -30,6 +30,9 @@ class PutRetries {
   bool SoughtRoomEnough(size_t replicas, Time now);
   // The owner has left a node out while it checks its address again. Says whether to go on waiting for that.
   bool AwaitsRecheck(Time now);
+  // Whatever kept this client from the owner may have kept the nodes from it too, and they may redial later.
+  void OwnerWasSilent(Time now) { owner_silent_at_ = now; }
+  bool NodesMayBeReturning(Time now) const;
 
   // A put avoids nodes that are slow, until that leaves too few.
   bool avoids_slow_nodes() const { return avoids_slow_nodes_; }
@@ -51,6 +54,7 @@ class PutRetries {
   size_t refusals_ = 0;
   Time first_refused_ = kNever;
   Time rechecking_since_ = kNever;
+  Time owner_silent_at_ = kLongAgo;
   bool avoids_slow_nodes_ = true;
   int replacements_ = 0;
 };

@@ -16,22 +16,18 @@ TEST_P(Story, AClearStillCountsTooFewIfItsShardsAreHandedOver) {
 }
 
 // It depends on who redials first, so there are several cuts.
-TEST_P(Story, APutThatWaitsThroughACutOfTheServersCanStillGiveUpAsItEnds) {
+TEST_P(Story, APutThatWaitsThroughACutOfTheServersIsStoredOnceItEnds) {
   Begin({.nodes = 3});
-  bool gave_up = false;
-  for (int round = 0; round < 40 && !gave_up; ++round) {
+  for (int round = 0; round < 40; ++round) {
     for (const Program& node : sim->nodes()) CutFromMetas(node);
     CutFromMetas(Client(0));
     const Call& put = sim->Put(0, std::to_string(round), 100, 40s);
     sim->RunFor(8s + round * 30ms);
-    if (put.ended()) break;
+    ASSERT_FALSE(put.ended()) << put.ToString();
     Heal();
-    sim->RunFor(5s);
-    gave_up = put.ended() && put.status.code() == Code::kUnavailable;
-    sim->AwaitCalls();
+    EXPECT_CODE(sim->Await(put), kOk);
     sim->RunFor(10s);
   }
-  EXPECT_TRUE(gave_up);
 }
 
 TEST_P(Story, AnObjectThatIsBeingReadStillLosesAReplicaIfItsReadersNodeIsCutOffFromItsOwner) {
