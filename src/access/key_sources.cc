@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <filesystem>
 
+#include "access/cryptography.h"
 #include "base/text.h"
 #include "base/time.h"
 #include "io/fork_guard.h"
@@ -121,6 +122,7 @@ KeyWatcher::~KeyWatcher() {
 }
 
 Result<Keys> LoadKeys(const KeySources& sources) {
+  if (Status status = CheckCryptography(); !status.ok()) return status;
   Keys keys{.only_user = sources.only_user};
   if (!sources.secrets.empty()) {
     auto secrets = Load<Secrets>(sources.secrets, "secret");

@@ -5,10 +5,12 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
+#include <array>
+#include <memory>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -22,6 +24,26 @@ constexpr size_t kMaxNameBytes = 64;
 
 Status NotAToken() { return {Code::kInvalid, "that is not a token; `rangewell token` makes one"}; }
 
+const unsigned char* BytesOf(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+// Fetched once, since the process may change OpenSSL's settings later. It can be copied only once it has a
+// key.
+const EVP_MAC_CTX* HmacSha256() {
+  static const EVP_MAC_CTX* const pattern = [] {
+    EVP_MAC* const hmac = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+    EVP_MAC_CTX* const context = hmac != nullptr ? EVP_MAC_CTX_new(hmac) : nullptr;
+    std::string digest = "SHA256";
+    const std::array settings = {OSSL_PARAM_construct_utf8_string("digest", digest.data(), 0),
+                                 OSSL_PARAM_construct_end()};
+    const std::array<unsigned char, kMacBytes> key{};
+    RW_CHECK(context != nullptr && EVP_MAC_init(context, key.data(), key.size(), settings.data()) == 1);
+    return context;
+  }();
+  return pattern;
+}
+
 }  // namespace
 
 // Names appear in logs, and come from peers who have proved nothing yet.
@@ -32,10 +54,12 @@ bool IsName(std::string_view name) {
 }
 
 std::string Mac(std::string_view key, std::string_view text) {
+  const std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> hmac(EVP_MAC_CTX_dup(HmacSha256()),
+                                                                  EVP_MAC_CTX_free);
   std::string mac(kMacBytes, '\0');
-  RW_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-                reinterpret_cast<unsigned char*>(mac.data()), nullptr) != nullptr);
+  RW_CHECK(hmac && EVP_MAC_init(hmac.get(), BytesOf(key.empty() ? "" : key), key.size(), nullptr) == 1 &&
+           EVP_MAC_update(hmac.get(), BytesOf(text), text.size()) == 1 &&
+           EVP_MAC_final(hmac.get(), reinterpret_cast<unsigned char*>(mac.data()), nullptr, mac.size()) == 1);
   return mac;
 }
 

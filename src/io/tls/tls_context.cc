@@ -36,12 +36,10 @@ SSL_TICKET_RETURN UseWithoutRenewing(SSL*, SSL_SESSION*, const unsigned char*, s
 TlsContext::TlsContext()
     : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), sessions_(std::make_shared<SessionCache>()) {
   SSL_CTX* context = native();
-  RW_CHECK(context != nullptr);
+  if (context == nullptr) return;
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  // Whatever openssl.cnf says. A stranger's hello that asked for a large finite field would cost 140 ms.
-  RW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
   SSL_CTX_set_num_tickets(context, 0);                          // Only a TlsStream resumes sessions.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);  // A server keeps nothing for them.
   SSL_CTX_set_session_ticket_cb(context, nullptr, UseWithoutRenewing, nullptr);
@@ -55,8 +53,16 @@ Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
   if (files.authority.empty() || files.certificate.empty() != files.key.empty()) {
     return Status(Code::kInvalid, "TLS needs an authority's certificate, and a certificate needs its key");
   }
+  ERR_clear_error();
   Ptr loaded(new TlsContext);
   SSL_CTX* context = loaded->native();
+  // Whatever openssl.cnf says. A stranger's hello that asked for a large finite field would cost 140 ms.
+  if (context == nullptr || SSL_CTX_set1_groups_list(context, "X25519:P-256") != 1) {
+    return Status(Code::kInvalid,
+                  fmt::format("OpenSSL offers no TLS 1.3 with X25519 and P-256 ({}): check the providers in "
+                              "openssl.cnf, or in the file that OPENSSL_CONF names",
+                              TakeOpenSslError()));
+  }
   ERR_clear_error();
   if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1) {
     return Unusable("authority", files.authority);

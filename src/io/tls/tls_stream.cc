@@ -25,13 +25,13 @@ constexpr size_t kMinRead = 4 * kKiB;
 // Most of a process's connections are idle at any moment, and keep no more than this.
 constexpr size_t kIdleBytes = 1 * kKiB;
 
-// RFC 9266
+// RFC 9266. Empty if it fails.
 std::string ExportBinding(SSL* session) {
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
   std::string binding(32, '\0');
-  RW_CHECK(SSL_export_keying_material(session, reinterpret_cast<unsigned char*>(binding.data()),
-                                      binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1);
-  return binding;
+  const int result = SSL_export_keying_material(session, reinterpret_cast<unsigned char*>(binding.data()),
+                                                binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0);
+  return result == 1 ? binding : "";
 }
 
 size_t BytesIn(std::span<const iovec> buffers) {
@@ -124,9 +124,10 @@ OpeningStream::Need TlsStream::Shake() {
     return FailHandshake();
   if (!Flush()) return Need::kRoom;
   if (result != 1) return Need::kInput;
+  binding_ = ExportBinding(session_.get());
+  if (binding_.empty()) return FailHandshake();
   handshake_done_ = true;
   if (resumed()) sessions_.reset();
-  binding_ = ExportBinding(session_.get());
   return Need::kNothing;
 }
 
