@@ -138,6 +138,8 @@ std::vector<Range> ToRanges(nb::handle ranges, Pace& pace) {
   for (const nb::handle range : ranges) {
     pace.Step();
     CheckRangeCount(converted.size() + 1);
+    if (PySequence_Check(range.ptr()) == 0 && !range.type().is(Classes::Get().strided))
+      pace.WillIterate(range);
     Append(converted, ToRange(range), kMaxRangesPerRead);
   }
   return converted;

@@ -6,6 +6,16 @@
 #include <utility>
 
 namespace rangewell::python {
+namespace {
+
+// The bytes that calls which were given up are still reading into. The GIL guards it, so it is never
+// destroyed.
+auto& Orphans() {
+  static auto* const orphans = new std::vector<std::pair<std::weak_ptr<Mailbox>, nb::object>>;
+  return *orphans;
+}
+
+}  // namespace
 
 Bell::Bell() : fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (fd_ >= 0) return;
@@ -66,9 +76,11 @@ Call::~Call() {
   if (!mailbox_) return;
   if (birthplace_.forked()) {
     Abandon(std::move(mailbox_));
-  } else if (!detached_) {
-    mailbox_->AwaitEnd();
+    return;
   }
+  if (!loans_.empty()) mailbox_->AwaitEnd();
+  std::erase_if(Orphans(), [](const auto& orphan) { return orphan.first.expired(); });
+  if (result_.is_valid() && !done()) Orphans().emplace_back(mailbox_, std::move(result_));
 }
 
 std::shared_ptr<Mailbox> Call::Start() {

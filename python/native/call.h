@@ -63,7 +63,8 @@ class Call {
   Call() = default;
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
-  ~Call();  // Waits for the end, so that no way of dropping a call frees memory that is in use.
+  // No way of dropping a call frees memory that is in use. If that is the caller's, this waits for the end.
+  ~Call();
 
   Loans& loans() { return loans_; }
 
@@ -74,9 +75,6 @@ class Call {
 
   // What result() returns if the outcome is None.
   void set_result(nb::object result) { result_ = std::move(result); }
-
-  // For a long call that borrows no memory: the destructor does not wait for it.
-  void Detach() { detached_ = true; }
 
   // It ended as it was being made, on its caller's thread.
   void set_refused() { refused_ = true; }
@@ -96,7 +94,6 @@ class Call {
   Loans loans_;
   nb::object result_;
   bool refused_ = false;
-  bool detached_ = false;
   std::shared_ptr<Mailbox> mailbox_;
 };
 

@@ -14,6 +14,7 @@
 #include "base/text.h"
 #include "base/values.h"
 #include "call.h"
+#include "client/operations/put/batch.h"
 #include "io/fork_guard.h"
 #include "rangewell/client.h"
 #include "scope.h"
@@ -55,8 +56,8 @@ nb::object ToPython(const Result<ListPage>& page) {
 
 // Only a call that was invalid as a whole, and so changed nothing, raises.
 nb::object ToPython(const std::vector<Result<bool>>& results) {
-  const auto invalid = [](const Result<bool>& result) { return result.status().code() == Code::kInvalid; };
-  if (!results.empty() && std::ranges::all_of(results, invalid)) return ToException(results[0].status());
+  if (!results.empty() && client::IsMalformedObject(results[0].status()))
+    return ToException(results[0].status());
   nb::list outcomes;
   const Status* failure = nullptr;
   nb::object exception;  // Keys that failed alike share it.
@@ -117,9 +118,10 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
   return reads;
 }
 
-std::vector<ObjectPut> ToPuts(nb::handle items, Call& call, Pace& pace) {
+client::Batch ToPuts(nb::handle items, Call& call, Pace& pace) {
   if (pace.WillIterate(items) > kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
-  std::vector<ObjectPut> puts;
+  client::Batch batch;
+  std::vector<ObjectPut>& puts = batch.objects;
   size_t buffers = 0;
   for (const nb::handle item : items) {
     if (!nb::isinstance<nb::tuple>(item) || nb::len(item) < 2 || nb::len(item) > 3) {
@@ -132,7 +134,7 @@ std::vector<ObjectPut> ToPuts(nb::handle items, Call& call, Pace& pace) {
     buffers += puts.back().data.size();
     if (buffers > kMaxBuffersPerCall) RaiseTooMany("pieces", kMaxBuffersPerCall);
   }
-  return puts;
+  return batch;
 }
 
 // Has `start` take in a call's arguments and start it. Returns null if they need a pace that is `large`.
@@ -279,10 +281,10 @@ class Caller {
   std::unique_ptr<Call> PutMany(nb::handle items, nb::handle replicas, nb::handle ttl, nb::handle timeout,
                                 bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
-      std::vector<ObjectPut> puts = ToPuts(items, call, pace);
+      client::Batch batch = ToPuts(items, call, pace);
       const PutManyOptions options{pace.time_left(), ToReplicas(replicas), ToTtl(ttl)};
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
-        client.PutManyAsync(std::move(puts), options, DeliverTo<std::vector<Result<bool>>>(mailbox));
+        client.PutManyAsync(std::move(batch.objects), options, DeliverTo<std::vector<Result<bool>>>(mailbox));
       });
     });
   }
@@ -367,7 +369,6 @@ class Caller {
     const Duration limit = ToTimeout(timeout);
     const std::shared_ptr<Client>& client = Open();
     const std::shared_ptr<Mailbox> mailbox = call->Start();
-    call->Detach();
     client->ClearAsync(
         {limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }},
         DeliverTo<Result<uint64_t>>(mailbox));
@@ -409,6 +410,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   DefineViews(module);
   BindDeviceMemory(module);
 
+  module.attr("MAX_KEYS") = kMaxKeysPerCall;
   module.def("variable", &FromEnvironment);
   module.def("check_pool", [](const std::string& address, const std::string& name_space) {
     for (const Status& status : {ParseAddresses(address).status(), CheckNamespace(name_space)}) {

@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import itertools
 import os
+import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any, Concatenate
 
 from rangewell import _device, _native, _operations
@@ -16,12 +17,18 @@ from rangewell._types import Key
 
 
 def _on_own_thread(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":
-    """In the loop's own executor a call might wait past its deadline."""
-    thread = ThreadPoolExecutor(1)
-    try:
-        return asyncio.wrap_future(thread.submit(function, *args, **kwargs))
-    finally:
-        thread.shutdown(wait=False)
+    """In an executor a call might wait past its deadline, and would hold up the exit though cancelled."""
+    future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(function(*args, **kwargs))
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return asyncio.wrap_future(future)
 
 
 async def connect_async(

@@ -156,6 +156,8 @@ class Caller:
         """One page, and the cursor for the next. That is empty before the first page and after the last."""
     def clear(self, timeout: float) -> Call[int]: ...
 
+MAX_KEYS: int
+
 def variable(name: str, /) -> str:
     """Its value in the environment, without blanks or quotes around it."""
 

@@ -8,6 +8,7 @@ has ended. How to wait in between, and on which thread to start a large call, is
 import contextlib
 import functools
 import inspect
+import itertools
 import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sized
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, get_args
@@ -129,7 +130,11 @@ def put_many(
     with `is True`. The call is not atomic, and of a repeated key the first wins. A malformed item raises
     ValueError before anything is stored.
     """
-    arguments = (list(items.items()) if isinstance(items, Mapping) else items, replicas, ttl)
+    # One key too many is enough to have the call refused.
+    objects = (
+        list(itertools.islice(items.items(), _native.MAX_KEYS + 1)) if isinstance(items, Mapping) else items
+    )
+    arguments = (objects, replicas, ttl)
     try:
         call = client.put_many(*arguments, timeout, False) or (
             yield from _start_large(client.put_many, arguments, timeout)

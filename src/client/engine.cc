@@ -68,22 +68,21 @@ Result<uint64_t> CheckObject(std::vector<ConstBuffer>& data, const std::string& 
   return size;
 }
 
-Result<std::vector<PutManyOperation::Item>> CheckObjects(const std::string& name_space,
-                                                         std::vector<ObjectPut> objects) {
+// Qualifies their keys, and returns their sizes.
+Result<std::vector<uint64_t>> CheckObjects(const std::string& name_space, std::vector<ObjectPut>& objects) {
   if (objects.size() > kMaxKeysPerCall)
     return Status(Code::kInvalid, fmt::format("a call has at most {} keys: split it", kMaxKeysPerCall));
-  std::vector<PutManyOperation::Item> items;
-  items.reserve(objects.size());
+  std::vector<uint64_t> sizes;
+  sizes.reserve(objects.size());
   for (ObjectPut& object : objects) {
     Result<std::string> qualified = QualifiedKey(name_space, object.key);
     const Result<uint64_t> size =
         qualified.ok() ? CheckObject(object.data, object.attributes) : qualified.status();
-    if (!size.ok())
-      return Status(Code::kInvalid, fmt::format("object {}: {}", items.size(), size.status().message()));
+    if (!size.ok()) return MalformedObject(sizes.size(), size.status());
     object.key = std::move(*qualified);
-    items.push_back({std::move(object), *size});
+    sizes.push_back(*size);
   }
-  return items;
+  return sizes;
 }
 
 }  // namespace
@@ -149,17 +148,19 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
                           Done<std::vector<Result<bool>>> done) {
   const Time began = Now();
   const size_t count = objects.size();
-  auto items = CheckObjects(name_space_, std::move(objects));
+  Batch batch(std::move(objects));
+  const auto sizes = CheckObjects(name_space_, batch.objects);
   using Outcomes = PutManyOperation::Outcomes;
-  if (!items.ok()) return Reject(Outcomes(count, items.status()), std::move(done));
+  if (!sizes.ok()) return Reject(Outcomes(count, sizes.status()), std::move(done));
   if (!context_->admission.AdmitBatch(began)) return Reject(Outcomes(count, Overloaded()), std::move(done));
   if (const Status ttl = CheckTtl(options.ttl); !ttl.ok())
     return Reject(Outcomes(count, ttl), std::move(done));
   options.timeout = Bounded(options.timeout);
   const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
   const auto call = NewCall<Outcomes>(began + options.timeout, Outcomes(count, too_late), std::move(done));
-  Launch(*context_, call, *context_->io_threads.front(),
-         [&] { return std::make_unique<PutManyOperation>(*context_, std::move(*items), options, call); });
+  Launch(*context_, call, *context_->io_threads.front(), [&] {
+    return std::make_unique<PutManyOperation>(*context_, std::move(batch), *sizes, options, call);
+  });
 }
 
 void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {

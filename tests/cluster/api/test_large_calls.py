@@ -4,12 +4,13 @@ import asyncio
 import itertools
 import threading
 import time
+from collections.abc import Iterator
 
 import numpy as np
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, contents
+from local_pool import BUILD, PATIENCE, contents, run_python
 
 
 @pytest.mark.parametrize("call", ["read", "read_many", "stat", "put"])
@@ -107,3 +108,43 @@ def test_an_event_loop_runs_while_arguments_are_taken_in_and_cancelling_waits(po
         assert into.tobytes() == data
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("count", [10, 9000, 50_000])
+def test_ranges_that_a_small_read_accepts_are_accepted_in_a_large_one(pool, count: int) -> None:
+    data = contents(100_000, "ranges")
+    assert pool.put("k", data, timeout=PATIENCE)
+    ranges = [iter((2 * i, 1)) for i in range(count)]
+    assert pool.read("k", ranges, timeout=PATIENCE) == data[: 2 * count : 2]
+
+
+def test_a_mapping_with_too_many_keys_is_refused_unread(pool) -> None:
+    taken = itertools.count()
+
+    class Many(dict[str, bytes]):
+        def items(self) -> Iterator[tuple[str, bytes]]:
+            return ((str(next(taken)), b"") for _ in range(200_000))
+
+    with pytest.raises(ValueError, match="at most"):
+        pool.put_many(Many(), timeout=PATIENCE)
+    assert next(taken) == 65_537
+
+
+@pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer has its own allocator")
+def test_the_caller_of_a_put_many_does_not_free_large_attributes(shared_pool) -> None:
+    script = """
+import sys, time, rangewell
+pool, attributes = rangewell.connect(sys.argv[1], timeout=60), bytes(256 << 10)
+def share_of_work_after_the_last_object():
+    times = [time.thread_time()]
+    def objects():
+        yield from [("k", b"", attributes)] * 1000
+        times.append(time.thread_time())
+        raise KeyError
+    try:
+        pool.put_many(objects(), timeout=60)
+    except KeyError:
+        return (time.thread_time() - times[1]) / (times[1] - times[0])
+print(min(share_of_work_after_the_last_object() for _ in range(3)))
+"""
+    assert float(run_python(script, shared_pool.address, MALLOC_MMAP_THRESHOLD_="65536")) < 0.04

@@ -31,6 +31,12 @@ def test_each_key_gets_its_own_outcome_in_order(pool):
     assert pool.put_many({}) == []
 
 
+@pytest.mark.parametrize("count", [1, 2])
+def test_an_oversized_object_has_an_outcome_even_with_no_other(pool, count: int) -> None:
+    outcomes = pool.put_many({f"huge{i}": [bytes(1 << 20)] * 300 for i in range(count)}, timeout=PATIENCE)
+    assert [type(outcome) for outcome in outcomes] == [ValueError] * count
+
+
 @pytest.mark.parametrize("bad", [("", b"x"), ("k", "text"), ("k",), "k", ("k", b"x", bytes(1 << 20))])
 def test_a_malformed_item_stores_nothing(pool, bad):
     with pytest.raises(ValueError):

@@ -20,13 +20,15 @@ constexpr size_t kMaxRunningOnCrowdedThread = 64;
 
 }  // namespace
 
-PutManyOperation::PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options,
-                                   CallPtr<Outcomes> call)
+PutManyOperation::PutManyOperation(Context& context, Batch batch, std::span<const uint64_t> sizes,
+                                   PutManyOptions options, CallPtr<Outcomes> call)
     : context_(context),
-      items_(std::move(items)),
+      batch_(std::move(batch)),
       options_(options),
       call_(std::move(call)),
       timed_out_(ChangeTimedOut()) {
+  items_.reserve(sizes.size());
+  for (size_t i = 0; i < sizes.size(); ++i) items_.push_back({batch_.objects[i], sizes[i]});
   for (const Item& item : items_) window_ = std::min(kMaxWindow, window_ + WeightOf(item));
 }
 

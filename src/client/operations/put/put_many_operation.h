@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "client/operations/put/batch.h"
 #include "client/runtime/context.h"
 
 namespace rangewell::client {
@@ -16,12 +17,13 @@ class PutManyOperation final : public Operation {
  public:
   // An object whose input has been checked, under its qualified key.
   struct Item {
-    ObjectPut object;
+    const ObjectPut& object;
     uint64_t size = 0;
   };
   using Outcomes = std::vector<Result<bool>>;
 
-  PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options, CallPtr<Outcomes> call);
+  PutManyOperation(Context& context, Batch batch, std::span<const uint64_t> sizes, PutManyOptions options,
+                   CallPtr<Outcomes> call);
 
   void Start() override { StartMore(); }
   // Gives `status` to the keys that have no outcome yet.
@@ -34,7 +36,8 @@ class PutManyOperation final : public Operation {
   void PutEnded(size_t index, uint64_t window, Result<bool> outcome);
 
   Context& context_;
-  const std::vector<Item> items_;
+  const Batch batch_;
+  std::vector<Item> items_;
   const PutManyOptions options_;
   const CallPtr<Outcomes> call_;
   const Status timed_out_;
