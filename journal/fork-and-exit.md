@@ -31,4 +31,4 @@ Repeat it with `.venv/bin/pytest tests/cluster/test_exit_and_fork.py`. All its t
 ## What an independent attack found
 
 Only the Python binding knew of forks. A C++ child that destroyed the client that it had inherited, or merely called `exit` with a static one, crashed or hung 10 times in 10. The client now knows its own process, and is left alone in any other.
-It also found that after a connect has got stuck on its token file, each later fork takes 2 s. That is not fixed.
+It also found that after a connect has got stuck on its token file, each later fork takes 2 s. That [was fixed later](bugs/stuck-token-file.md).

@@ -20,5 +20,6 @@ Now a read's, view's or put's connection counts as opening until it has been wri
 A burst without a token gains four connections to a node in each round trip, as one with a token does. That cost was not measured.
 
 The kernel of a *paused* node still accepts a connection for each read. Waiting for the first byte of an answer would limit that too, but then four slow reads would hold up all others.
+The scheduler limits them all the same, to 256 chunks in flight and fewer once the node is suspect. 2,000 reads of a paused node had 9 descriptors open after 0.1 s, with or without a token.
 
 The scenario still fails `becomes_miss`, for 8 reads of 8. [That cannot be fixed](no-miss-without-nodes.md#what-cannot-be-fixed), and its check stays as it is.

@@ -12,7 +12,10 @@ IPv4 still goes before IPv6, so that `localhost` leads to the same socket as bef
 
 **The test.** `tests/cluster/test_host_names.py`, with servers that have stopped, have no power, or hang.
 
-**Not covered.** A connect with a timeout under 2 s fails if it happens on the hung server; the next draws afresh. The ledger's client tries an etcd name's addresses in turn and not in a race, so list etcd's members one by one.
+**Short timeouts.** A connect of under 2 s still failed if it happened on the hung server. Now the question is repeated on a new connection after each quarter of the timeout, or 2 s. The first connection stays, since
+hanging up that soon would fail a server that is only slow. The same test now also connects with 1.4 s.
+
+**Not covered.** The ledger's client tries an etcd name's addresses in turn and not in a race, so list etcd's members one by one.
 
 **Under load.** For 36 s, 12 threads each connected anew through a name with three servers, put an object and read it, while two meta servers and a node were killed and restarted in turn.
 All 18,028 rounds succeeded, and every object was right at the end. The slowest connect took 24 ms. That was one run, on three cores.

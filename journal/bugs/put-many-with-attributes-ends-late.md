@@ -1,13 +1,14 @@
 # `put_many` with large attributes ends late
 
-**This bug is open.**
-
 **Who found it.** A tester of the clients, a model.
 
 **How it showed.** One call with 12,000 objects, each with 256 KiB of attributes, ended up to 286 ms after its deadline, and delayed other calls. With the same bytes as data it did not. A call with too many keys was refused 413 ms late.
 
 **The cause.** By reading: attributes are copied (`python/native/module.cc`), and nothing limits their total. When the time runs out, the copies are freed on the caller's thread, with the GIL held.
 
-**The fix to try.** Copy an object's attributes only when its put begins, or free them on another thread. Count the keys before converting them.
+**The fix.** One type owns a call's objects, in the binding, the engine and the operation. If their attributes pass 32 MiB, it has them freed on a thread of their own, from the highest address down, so that the heap shrinks in small steps.
+Python takes only one key more than the limit from a mapping.
 
-**The test.** No test yet: the case takes gigabytes, and is judged by the clock.
+**Options not taken.** A limit on the total would refuse calls that work today. Borrowing the attributes would change the public `ObjectPut`.
+
+**The tests.** `test_a_mapping_with_too_many_keys_is_refused_unread` and `test_the_caller_of_a_put_many_does_not_free_large_attributes`. The second compares processor times: at `217af9ec`, freeing took 24% as long as copying.

@@ -14,7 +14,7 @@
 #include "base/text.h"
 #include "base/values.h"
 #include "client/engine.h"
-#include "io/endpoint.h"
+#include "client/runtime/refusals.h"
 #include "io/fork_guard.h"
 #include "io/host_limits.h"
 #include "io/loop_threads.h"
@@ -26,8 +26,6 @@ using Deadline = std::chrono::steady_clock::time_point;
 
 constexpr int kMaxThreads = 256;
 constexpr Duration kConnectPause = 20ms;
-// A name may have other servers than the one that is silent. It doubles, in case that one is only slow.
-constexpr Duration kFirstWaitForAName = 2s;
 // An attempt to connect gets this long past its deadline to say why it failed.
 constexpr Duration kStuckAfter = 25ms;
 
@@ -122,12 +120,37 @@ struct Client::Impl {
   }
 
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
-  Status Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle);
+  Status Reach(Deadline deadline, LatestObstacle& obstacle);
 
   // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
   bool abandoned() const { return process != getpid() || io::FrozenForExit(); }
 
+  Status CheckRunning() const {
+    if (process != getpid())
+      return {Code::kUnavailable, "this client was made before a fork: connect again in the child"};
+    if (io::FrozenByThisThread())
+      return {Code::kUnavailable, "the process is exiting, and the client's threads have been stopped"};
+    return closed ? Status(Code::kUnavailable, "the client was closed") : Status();
+  }
+
+  // Ends a call that no thread would run. `keys` is for those that have a result for each.
+  template <typename T>
+  bool Refuses(Done<T>& done, size_t keys = 0) {
+    const Status status = CheckRunning();
+    if (status.ok()) return false;
+    refusals.Run([=, done = std::move(done)] {
+      if constexpr (std::ranges::range<T>) {
+        done(T(keys, status));
+      } else {
+        done(status);
+      }
+    });
+    return true;
+  }
+
   const pid_t process = getpid();
+  std::atomic<bool> closed = false;
+  client::Refusals refusals;
   access::KeyWatcher keys;
   io::LoopThreads threads;
   io::LoopThreads timer;
@@ -160,16 +183,13 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
 }
 
 // A refusal is not final: clients are often started together with the pool, or while it restarts.
-Status Client::Impl::Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle) {
+Status Client::Impl::Reach(Deadline deadline, LatestObstacle& obstacle) {
   const auto time_left = [&] { return deadline - Deadline::clock::now(); };
   obstacle.NoteDialing();
-  for (Duration wait = first_wait;;) {
-    const Deadline began = Deadline::clock::now();
-    auto reached =
-        Await<Status>([&](auto done) { engine.Reach(std::min<Duration>(wait, time_left()), done); });
+  for (;;) {
+    auto reached = Await<Status>([&](auto done) { engine.Reach(time_left(), done); });
     if (!reached.ok()) obstacle.Set(reached);
     if (reached.code() != Code::kUnavailable || time_left() <= 2 * kConnectPause) return reached;
-    if (Deadline::clock::now() - began >= wait) wait *= 2;
     std::this_thread::sleep_for(kConnectPause);
   }
 }
@@ -181,7 +201,8 @@ Client::~Client() {
   if (impl_->abandoned()) return;
   impl_->Stop();
   const io::ForkGuard guard;
-  impl_->engine.EndCalls();
+  impl_->closed = true;
+  impl_->refusals.Run([this] { impl_->engine.EndCalls(); });
 }
 
 Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
@@ -200,10 +221,7 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
     auto impl = Impl::Start(metas, options);
     io::FreeOpenSslThreadState();
     if (!impl.ok()) return impl.status();
-    const bool numeric =
-        std::ranges::all_of(metas, [](auto& meta) { return io::Endpoint::Parse(meta).has_value(); });
-    const Duration first_wait = numeric ? kMaxCallTime : kFirstWaitForAName;
-    if (Status reached = (*impl)->Reach(deadline, first_wait, *obstacle); !reached.ok()) return reached;
+    if (Status reached = (*impl)->Reach(deadline, *obstacle); !reached.ok()) return reached;
     return std::unique_ptr<Client>(new Client(std::move(*impl)));
   });
   auto outcome = attempt.get_future();
@@ -228,6 +246,7 @@ Result<bool> Client::Put(std::string_view key, std::vector<ConstBuffer> data, Pu
 
 void Client::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
                       Done<Result<bool>> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.PutAsync(key, std::move(data), std::move(options), std::move(done));
 }
 
@@ -238,6 +257,7 @@ std::vector<Result<bool>> Client::PutMany(std::vector<ObjectPut> objects, PutMan
 
 void Client::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
                           Done<std::vector<Result<bool>>> done) {
+  if (impl_->Refuses(done, objects.size())) return;
   impl_->engine.PutManyAsync(std::move(objects), options, std::move(done));
 }
 
@@ -256,11 +276,13 @@ Status Client::Read(std::vector<ObjectRead> objects, ReadOptions options) {
 }
 
 Status Client::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {
+  if (Status status = impl_->CheckRunning(); !status.ok()) return status;
   return impl_->engine.TryReadAsync(objects, std::move(options), done);
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): every call takes its arguments, needed or not.
 void Client::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.ReadAsync(objects, std::move(options), std::move(done));
 }
 
@@ -270,6 +292,7 @@ Result<View> Client::OpenView(std::string_view key, const std::vector<Range>& ra
 
 void Client::OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
                            Done<Result<View>> done) {
+  if (impl_->Refuses(done)) return;
   auto pin_client_too = [impl = impl_, done = std::move(done)](Result<View> view) {
     if (view.ok()) {
       // The client's own pin is released first, and the client when the deleter goes.
@@ -293,6 +316,7 @@ std::vector<Result<ObjectInfo>> Client::StatMany(std::vector<std::string> keys, 
 
 void Client::StatAsync(std::vector<std::string> keys, StatOptions options,
                        Done<std::vector<Result<ObjectInfo>>> done) {
+  if (impl_->Refuses(done, keys.size())) return;
   impl_->engine.StatAsync(std::move(keys), options, std::move(done));
 }
 
@@ -301,6 +325,7 @@ Result<bool> Client::Remove(std::string_view key, Duration timeout) {
 }
 
 void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.RemoveAsync(key, timeout, std::move(done));
 }
 
@@ -314,6 +339,7 @@ Result<ListPage> Client::List(const ListOptions& options) {
 }
 
 void Client::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.ListAsync(options, std::move(done));
 }
 
@@ -322,21 +348,29 @@ Result<uint64_t> Client::Clear(ClearOptions options) {
 }
 
 void Client::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.ClearAsync(std::move(options), std::move(done));
 }
 
-Status Client::Touch(const std::vector<std::string>& chain) { return impl_->engine.Touch(chain); }
+Status Client::Touch(const std::vector<std::string>& chain) {
+  if (Status status = impl_->CheckRunning(); !status.ok()) return status;
+  return impl_->engine.Touch(chain);
+}
 
 Status Client::Drain(std::string_view node, DrainOptions options) {
   return Await<Status>([&](auto done) { DrainAsync(node, std::move(options), done); });
 }
 
 void Client::DrainAsync(std::string_view node, DrainOptions options, Done<Status> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), std::move(done));
 }
 
 Result<bool> Client::Forget(std::string_view address, ForgetOptions options) {
-  return Await<Result<bool>>([&](auto done) { impl_->engine.ForgetAsync(address, options, done); });
+  return Await<Result<bool>>([&](auto done) {
+    if (Done<Result<bool>> ended = done; !impl_->Refuses(ended))
+      impl_->engine.ForgetAsync(address, options, done);
+  });
 }
 
 Status Client::CancelDrain(std::string_view node, Duration timeout) {
@@ -344,6 +378,7 @@ Status Client::CancelDrain(std::string_view node, Duration timeout) {
 }
 
 void Client::CancelDrainAsync(std::string_view node, Duration timeout, Done<Status> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, std::move(done));
 }
 
@@ -353,6 +388,7 @@ Status Client::SetQuota(std::string_view name_space, std::optional<uint64_t> byt
 
 void Client::SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
                            Done<Status> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.SetQuotaAsync(name_space, bytes, timeout, std::move(done));
 }
 
@@ -362,6 +398,7 @@ Result<std::optional<uint64_t>> Client::Quota(std::string_view name_space, Durat
 
 void Client::QuotaAsync(std::string_view name_space, Duration timeout,
                         Done<Result<std::optional<uint64_t>>> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.QuotaAsync(name_space, timeout, std::move(done));
 }
 
@@ -370,6 +407,7 @@ Result<PoolStatus> Client::Describe(Duration timeout) {
 }
 
 void Client::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
+  if (impl_->Refuses(done)) return;
   impl_->engine.DescribeAsync(timeout, std::move(done));
 }
 

@@ -1,6 +1,8 @@
 #include "io/fork_guard.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <link.h>
 #include <openssl/crypto.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -31,6 +33,7 @@ thread_local size_t own_gate = 0;
 thread_local int guards = 0;
 thread_local std::array<bool, 2> closed_gates = {};
 std::atomic<bool> frozen = false;
+thread_local bool exiting = false;
 
 // It is never destroyed, since threads use it during the exit.
 struct Private {
@@ -78,13 +81,24 @@ void AfterForkInChild() {
   AfterFork();
 }
 
-// Exit handlers run in reverse order. This one is registered as the library is loaded, so the program's own
-// can still use a client. If OpenSSL is already in use its cleanup comes later, and otherwise it has none.
 [[gnu::constructor(101)]] void Install() {
   private_to_process = new Private;
+  RW_CHECK(pthread_atfork(BeforeFork, AfterFork, AfterForkInChild) == 0);
+#if OPENSSL_VERSION_MAJOR < 4
+  // OpenSSL cleans up in an exit handler, unless this is its first use. It keeps a pointer into this library,
+  // which must therefore never be unloaded.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  RW_CHECK(std::atexit(FreezeForExit) == 0 && pthread_atfork(BeforeFork, AfterFork, AfterForkInChild) == 0);
+  OPENSSL_atexit(FreezeForExit);
+  Dl_info unused{};
+  link_map* library = nullptr;
+  if (dladdr1(&frozen, &unused, reinterpret_cast<void**>(&library), RTLD_DL_LINKMAP) != 0 &&
+      *library->l_name != '\0')
+    dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+#endif
 }
+
+// This runs after every exit handler, whenever the library was loaded. So those can still use a client.
+[[gnu::destructor(101)]] void Uninstall() { FreezeForExit(); }
 
 }  // namespace
 
@@ -104,10 +118,13 @@ void FreeOpenSslThreadState() {
 }
 
 void FreezeForExit() {
+  exiting = true;
   if (!frozen.exchange(true)) CloseGates();
 }
 
 bool FrozenForExit() { return frozen; }
+
+bool FrozenByThisThread() { return exiting; }
 
 void HideFromChildren(int descriptor) {
   const std::lock_guard lock(private_mutex);

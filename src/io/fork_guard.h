@@ -24,9 +24,11 @@ void StopLastForForks();
 // The library's own threads call this before they end. Otherwise OpenSSL takes a lock as they do, unguarded.
 void FreeOpenSslThreadState();
 
-// exit() calls this before OpenSSL cleans up. From then on only the calling thread can make a ForkGuard.
+// exit() calls this after its handlers, or before OpenSSL cleans up if that is sooner. From then on only the
+// calling thread can make a ForkGuard.
 void FreezeForExit();
 bool FrozenForExit();
+bool FrozenByThisThread();
 
 // A child's copy of a socket would keep its connection open after this process has died. So in a child these
 // descriptors refer to /dev/null.

@@ -35,6 +35,21 @@ void Caller::Call(Message& call, Duration timeout, Done done) {
   waiting.timer->Set(now + timeout, [this, id] { TimedOut(id); });
 }
 
+void Caller::RepeatOnNewConnections(const Message& call, Duration every) {
+  std::unique_ptr<io::Timer>& timer = waiting_.at(call.id()).repeat;
+  if (!timer) timer = loop_.NewTimer();
+  timer->Set(loop_.Now() + every, [this, call, every] {
+    if (waiting_.size() == 1) {  // Otherwise the connection is in use.
+      if (!retired_ || last_retired_id_ < call.id()) retired_ = std::move(channel_);
+      last_retired_id_ = last_id_;
+      channel_.reset();
+      Open();
+      channel_->Send(call);
+    }
+    RepeatOnNewConnections(call, every);
+  });
+}
+
 void Caller::Answered(Message& answer) {
   if (answer.id() == 0 && on_news_) return on_news_(answer);
   denied_ = timed_out_ = false;

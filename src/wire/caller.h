@@ -25,6 +25,10 @@ class Caller {
 
   // `done` never runs inside this call, nor after the Caller is destroyed.
   void Call(Message& call, Duration timeout, Done done);
+  // For a call that has been made, and may be made twice. While it has no answer, it is repeated this often
+  // on a new connection, since a name may lead to other servers. The first stays, in case its server is only
+  // slow.
+  void RepeatOnNewConnections(const Message& call, Duration every);
 
   // Closes the connection, and fails the calls that are waiting.
   void HangUp(const std::string& why);
@@ -42,6 +46,7 @@ class Caller {
   struct Waiting {
     Done done;
     std::unique_ptr<io::Timer> timer;
+    std::unique_ptr<io::Timer> repeat = nullptr;
   };
 
   void Open();

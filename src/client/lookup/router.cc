@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "io/endpoint.h"
 #include "wire/fields.h"
 #include "wire/pool_map.h"
 
@@ -15,7 +16,8 @@ constexpr Duration kCallTimeout = 1s;
 // it is alive and still the owner.
 constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kSecondOpinionTimeout = 200ms;
-constexpr Duration kKeepInTouchEvery = 50s;  // A server closes a connection that is idle for 120 s.
+constexpr Duration kLongestWaitForAName = 2s;  // It may have other servers than the one that is silent.
+constexpr Duration kKeepInTouchEvery = 50s;    // A server closes a connection that is idle for 120 s.
 constexpr Duration kMinTimeBetweenFetches = 50ms;
 constexpr Duration kCheckSeedsEvery = 1s;
 constexpr size_t kMaxFormerMembers = 16;
@@ -336,6 +338,9 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     }
     done(true);
   });
+  if (routes_.empty() && !io::Endpoint::Parse(server.address()))
+    server.RepeatOnNewConnections(call,
+                                  std::clamp(timeout / 4, kMinTimeBetweenFetches, kLongestWaitForAName));
 }
 
 // The other pool may have replaced this one, or have nothing to do with it, and would then call every object

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include "ledger/sleep.h"
@@ -56,13 +57,17 @@ boost::asio::awaitable<HostName::Endpoints> HostName::Resolve(Deadline deadline)
 uint64_t HostName::BeginLookup() const {
   const std::lock_guard lock(shared_->mutex);
   if (shared_->lookup_began) return shared_->lookups_ended;
-  std::thread([shared = shared_, host = host_, port = port_] {
-    std::optional<Endpoints> answer = LookUp(host, port);
-    const std::lock_guard ending(shared->mutex);
-    if (answer) shared->last_answer = std::move(*answer);
-    shared->lookup_began.reset();
-    ++shared->lookups_ended;
-  }).detach();
+  try {
+    std::thread([shared = shared_, host = host_, port = port_] {
+      std::optional<Endpoints> answer = LookUp(host, port);
+      const std::lock_guard ending(shared->mutex);
+      if (answer) shared->last_answer = std::move(*answer);
+      shared->lookup_began.reset();
+      ++shared->lookups_ended;
+    }).detach();
+  } catch (const std::system_error&) {
+    return shared_->lookups_ended++;  // As if the name server had given no answer.
+  }
   shared_->lookup_began = Clock::now();
   return shared_->lookups_ended;
 }

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from local_pool import BUILD, LocalPool, run_python
+from local_pool import BUILD, LocalPool, eventually, run_python
 
 # Gives "meta.test" the addresses 127.0.0.3, .2 and .1, in that order.
 NAME_SERVER = """
@@ -33,6 +33,15 @@ def count_metas(_):
     with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
         return len(pool.status(60)["metas"])
 print(sum(ThreadPoolExecutor(8).map(count_metas, range(8))))
+"""
+
+# Two in three begin with a server that hangs.
+HASTY_CLIENTS = """
+import sys, rangewell
+from concurrent.futures import ThreadPoolExecutor
+threads = ThreadPoolExecutor(12)
+tries = [threads.submit(rangewell.connect, sys.argv[1], threads=1, timeout=1.4) for _ in range(12)]
+print(not any([each.exception() for each in tries]))
 """
 
 
@@ -65,3 +74,5 @@ def test_new_clients_and_nodes_find_the_one_live_server(
         token = str(cluster.directory / "token") if secure else ""
         assert run_python(CLIENTS, name, LD_PRELOAD=str(library), RANGEWELL_TOKEN_FILE=token) == "8\n"
         cluster.await_page("node:0", "/readyz")
+        if others == "hung":
+            eventually(lambda: run_python(HASTY_CLIENTS, name, LD_PRELOAD=str(library)) == "True\n")
