@@ -154,6 +154,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
+- [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
+- [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
+- [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
+- [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
 - [puts-busy-after-a-cut.md](bugs/puts-busy-after-a-cut.md): Puts were *busy* after the faults were over
@@ -414,6 +418,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [unacceptable-certificate-taken.md](bugs/unacceptable-certificate-taken.md): A server took up a certificate that nobody could accept
 - [unavailable-just-after-an-eviction.md](bugs/unavailable-just-after-an-eviction.md): An object that had just been evicted was *unavailable*, and not a miss
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
+- [unmounted-drive-was-replaced.md](bugs/unmounted-drive-was-replaced.md): A held drive that was unmounted for a moment was given up
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
 - [unusable-certificate-taken-up.md](bugs/unusable-certificate-taken-up.md): A server takes up a renewed certificate that cannot work (open)

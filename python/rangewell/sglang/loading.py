@@ -32,5 +32,7 @@ def add_adapter(adapter: LoRAAdapter) -> None:
         adapter.added_tokens_embeddings,
         *(each.weights for each in adapter.layers),
     ]
+    for part in parts:  # SGLang maps the file, to which a write may leave no trace.
+        part.update({name: tensor.clone() for name, tensor in part.items() if not tensor.is_pinned()})
     weights.add(item for part in parts for item in part.items())
     adapters.append((adapter.uid, adapter.config.hf_config, adapter.config.added_tokens_config))

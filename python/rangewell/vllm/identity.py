@@ -122,6 +122,9 @@ def _settings_in(config: VllmConfig) -> dict[str, object]:
 def _effect_of_length(model: ModelConfig) -> object:
     """What `--max-model-len` does to the state. For most of vLLM's own models that is nothing."""
     own = get_model_cls(model).__module__.startswith("vllm.")
+    # The model is then built for its longest context, and the setting is fitted to the memory afterwards.
+    auto = model.original_max_model_len == -1
     if not own or math.isfinite(rotary.fixed_up_to(model.hf_config)):
-        return model.max_model_len
-    return "llama4" in model.hf_text_config.model_type and model.max_model_len > 32768  # It tunes attention.
+        return f"fitted to {model.max_model_len}" if auto else model.max_model_len
+    # It tunes attention.
+    return "llama4" in model.hf_text_config.model_type and ("auto" if auto else model.max_model_len > 32768)

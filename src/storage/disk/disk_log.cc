@@ -277,11 +277,20 @@ void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then) {
 Drive::Done DiskLog::FlushAnd(Drive::Done then) {
   return [this, then = std::move(then)](int write_error) {
     if (write_error != 0) return then(write_error);
-    drive_->Submit({{Drive::Transfer::kFlush}}, [this, then](int error) {
-      if (error != 0) NoteWriteError(error);
-      then(error);
-      Pump();
-    });
+    drive_->Submit({{Drive::Transfer::kFlush}}, Awaited([this, then](int error) {
+                     if (error != 0) NoteWriteError(error);
+                     then(error);
+                     Pump();
+                   }));
+  };
+}
+
+Drive::Done DiskLog::Awaited(Drive::Done done) {
+  ++writes_waiting_;
+  return [this, done = std::move(done)](int error) {
+    --writes_waiting_;
+    writes_still_ = 0;
+    done(error);
   };
 }
 
@@ -293,11 +302,11 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
   if (write->offset >= geometry_.EndOfLabel(1)) wear_.Spend(bytes.size());
   counters_.bytes_written += bytes.size();
   writes_.push_back(write);
-  const Drive::Done end = [this, write](int error) {
+  const Drive::Done end = Awaited([this, write](int error) {
     write->error = error;
     Retire();
     Pump();
-  };
+  });
   if (write->reads.empty()) return drive_->Submit(std::move(transfers), end);
   drive_->Submit(write->reads, [this, transfers, end](int error) {
     error != 0 ? end(error) : drive_->Submit(transfers, end);

@@ -59,7 +59,8 @@ class DiskLog {
   void Wake();
   // It then takes no object. That is also so for a while after a failed write.
   bool resting() const { return away() || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
-  bool failing() const { return failing_; }  // To read.
+  // Its reads fail, or its reads or writes have hung for 2 s.
+  bool failing() const { return failing_ || still_ > kHungAfter || writes_still_ > kHungAfter; }
   // Its budget for writes has lately declined an object.
   bool spent() const { return owner_.Now() < spent_until_.load(); }
   // Makes all that has been saved durable, and then the label. One that is still waiting for the drive is
@@ -113,6 +114,8 @@ class DiskLog {
   void Post(std::function<void()> callback) { drive_->Post(std::move(callback)); }
 
  private:
+  static constexpr int kHungAfter = 8;  // Calls of CountStill.
+
   // An object from its first block until its last write has ended.
   struct Saving {
     Job job;
@@ -144,6 +147,7 @@ class DiskLog {
   void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
   void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
   Drive::Done FlushAnd(Drive::Done then);
+  Drive::Done Awaited(Drive::Done done);
   void NoteWriteError(int error);
   void Submit(const std::shared_ptr<Write>& write);
   void Retire();
@@ -174,6 +178,8 @@ class DiskLog {
   std::atomic<uint64_t> segments_of_this_run_ = 0;
   std::atomic<uint64_t> bytes_being_read_ = 0;
   std::atomic<int> still_ = 0;
+  std::atomic<int> writes_waiting_ = 0;  // With flushes.
+  std::atomic<int> writes_still_ = 0;
 
   std::mutex reads_mutex_;  // Guards the next two, and changes of `stalled_`.
   std::map<uint64_t, std::function<void(bool)>> reads_;

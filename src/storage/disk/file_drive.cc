@@ -46,7 +46,7 @@ Code CodeForOpening(int error, const std::string& path) {
   return wrong ? Code::kInvalid : Code::kUnavailable;
 }
 
-Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
+Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size, bool may_make) {
   DriveFile file{PathOfDriveIn(folder), io::Descriptor(), size / kBlockBytes * kBlockBytes};
   const auto refusal = [&](std::string_view why, Code code = Code::kInvalid) {
     return Status(code, fmt::format("cannot use {} as a disk: {}", file.path, why));
@@ -54,9 +54,10 @@ Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
   const auto failure = [&](int error) {
     return refusal(std::strerror(error), CodeForOpening(error, file.path));
   };
-  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) return failure(errno);
+  if (may_make && mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) return failure(errno);
   const int number =
-      open(file.path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
+      open(file.path.c_str(), O_RDWR | (may_make ? O_CREAT : 0) | O_DIRECT | O_NOFOLLOW | O_CLOEXEC,
+           S_IRUSR | S_IWUSR);
   if (number < 0) return errno == EINVAL ? refusal("its file system has no direct I/O") : failure(errno);
   file.descriptor = io::Descriptor(number);
 

@@ -19,7 +19,7 @@ inline std::string PathOfDriveIn(const std::string& folder) { return folder + "/
 // Makes the folder and the file if need be, for this user alone, and reserves the space. Unavailable means
 // that the drive has gone bad, Busy that a process which has ended still has transfers under way there, and
 // Invalid that the settings are wrong.
-Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size);
+Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size, bool may_make = true);
 
 Code CodeForOpening(int error, const std::string& path);  // Unavailable or Invalid, for an errno.
 

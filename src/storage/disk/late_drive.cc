@@ -1,6 +1,7 @@
 // Opening a file on a drive that has stalled may take for ever, and on one that fails may work a moment
 // later. Neither may keep a node from starting, nor have the pool give the drive up.
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -23,9 +24,18 @@ struct Opening {
   std::vector<std::pair<std::vector<Drive::Transfer>, Drive::Done>> waiting;
 };
 
+// Tells a folder from one that has taken its name, as when its drive is unmounted.
+std::tuple<int, dev_t, ino_t> IdentityOf(const std::string& folder) {
+  struct stat status {};
+  const int error = stat(folder.c_str(), &status) == 0 ? 0 : errno;
+  return {error, status.st_dev, status.st_ino};
+}
+
 void Open(const std::shared_ptr<Opening>& opening, const std::string& folder, uint64_t size) {
+  const auto first = IdentityOf(folder);
   for (;; std::this_thread::sleep_for(1s)) {
-    Result<DriveFile> file = OpenDriveFile(folder, size);
+    const bool may_make = std::get<0>(first) == ENOENT || IdentityOf(folder) == first;
+    Result<DriveFile> file = OpenDriveFile(folder, size, may_make);
     std::lock_guard lock(opening->mutex);
     if (opening->stopped) return;
     const std::optional<Status> before = std::exchange(opening->outcome, file.status());

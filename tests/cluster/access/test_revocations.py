@@ -36,6 +36,9 @@ def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
         f"revoke={LONG_NAME}",
         "revoke j" + "revoke k # stolen" + "revoke l",  # Appended where the last newline was missing.
         "#revoke lost",
+        "# next month (revoke lost once it is unused)",
+        "# never auto-revoke lost",
+        "# unrevoke lost",
     )
     eventually(lambda: is_denied(cluster, tokens["a"]), despite=TRANSIENT)
     assert [name for name in names if not is_denied(cluster, tokens[name])] == ["lost"]

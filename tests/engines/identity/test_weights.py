@@ -233,6 +233,15 @@ def test_later_only_a_write_to_bytes_that_the_engine_uses_ends_the_trust(
     assert (model.a.item(), weights.trusted) == ((2, False) if in_place else (1, True))
 
 
+@known_issue()
+def test_so_does_one_that_keeps_the_files_time(tmp_path: Path) -> None:
+    file = tmp_path / "model"
+    weights = loaded(mapped(file, 1.0), model := Model(in_place=True))
+    overwrite(file, 2.0)
+    os.utime(file, (0, 0))
+    promise(model.a.item() == 1 or not weights.trusted, "other weights have the same name")
+
+
 def test_so_does_a_change_to_a_settings_file_while_the_engine_reads_it(tmp_path: Path) -> None:
     weights, file = Weights(logging.getLogger()), tmp_path / "scales.json"
     for text, trusted in (("old", True), ("old", True), ("new", False)):

@@ -1,12 +1,18 @@
 """Weights that change under real SGLang. `plain` has no back end, and so gives the right tokens."""
 
+import logging
+from unittest.mock import Mock
+
 import pytest
+import safetensors.torch
 from sglang.srt.lora.lora_registry import LoRARef
 
 from engines.harness.pool_site import SETTINGS
 from engines.harness.server import running
 from engines.harness.sglang_server import PAGE, SglangServer
 from engines.harness.support import random_tokens, write_adapter
+from rangewell.kv.weights import Weights
+from rangewell.sglang import loading
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -97,3 +103,17 @@ def test_an_adapter_that_is_retrained_at_the_same_path_or_that_an_extra_key_imit
             assert (tuned.loaded, tuned.tokens) == (0, plain.submit(prompt, lora_path="tuned").tokens)
             assert second.submit(prompt, extra_key=key + adapter_id).loaded == 320 - PAGE
             second.empty_own_cache()
+
+
+def test_an_adapter_is_not_changed_by_a_write_to_its_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(loading, "weights", Weights(logging.getLogger()))
+    monkeypatch.setattr(loading, "adapters", [])
+    write_adapter(tmp_path, seed=0)
+    file = tmp_path / "adapter_model.safetensors"
+    tensors = safetensors.torch.load_file(file)
+    named = {name: tensor.clone() for name, tensor in tensors.items()}
+    loading.add_adapter(Mock(embedding_layers={}, added_tokens_embeddings={}, layers=[Mock(weights=tensors)]))
+    with file.open("r+b") as writer:
+        writer.seek(-64, 2)
+        writer.write(bytes(64))
+    assert all(tensor.equal(named[name]) for name, tensor in tensors.items())

@@ -68,6 +68,12 @@ def test_so_does_the_longest_context_if_the_rotary_scaling_is_chosen_by_it(llama
     rope = {"rope_parameters": {"rope_type": "longrope", "original_max_position_embeddings": 1024, **factors}}
     short, long = (identity(llama, hf_overrides=rope, max_model_len=length) for length in (1024, 4096))
     assert short != long
+    # It is fitted to the memory only after the scaling has been chosen.
+    fitted = config_of(llama, hf_overrides=rope, max_model_len=1024)
+    fitted.model_config.original_max_model_len = config_of(
+        llama, max_model_len=-1
+    ).model_config.original_max_model_len
+    assert model_of(fitted, Settings(), some_weights()) != short
 
 
 def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):

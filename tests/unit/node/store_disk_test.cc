@@ -305,6 +305,24 @@ TEST_F(StoreWithDisk, AStalledDriveKeepsNoPutOutAndLeavesTheWorkToAnother) {
   for (uint64_t i = 0; i < puts_ - 1; ++i) ASSERT_TRUE(!Has(i) || ReadFromDisk(i)) << i;
 }
 
+TEST_F(StoreWithDisk, AKeeperDoesNotVouchForADriveWhoseWritesHang) {
+  Start(4 * kMiB, 64 * kMiB);
+  PushOut(Put());
+  const std::optional<Holding> holding = store_->Find(VersionFor(0));
+  RW_CHECK(holding.has_value());
+  const Spare spare{holding->version, holding->key_hash ^ StableHash(holding->digest)};
+  Tick(20);
+  EXPECT_TRUE(store_->WillKeep(spare));
+  while (drives_[0]->pending.empty()) PutAlone();
+  while (drives_[0]->pending.at(0).first.empty()) drives_[0]->RunOne(0);
+  stalled_ = drives_[0];
+  Tick(20);
+  EXPECT_FALSE(store_->WillKeep(spare));
+  stalled_ = nullptr;
+  Tick(1);
+  EXPECT_TRUE(store_->WillKeep(spare));
+}
+
 TEST_F(StoreWithDisk, FailedWritesAndReadsCostOnlyHits) {
   Start(4 * kMiB, 64 * kMiB);
   PushOut(Put());

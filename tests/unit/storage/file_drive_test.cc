@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -74,6 +76,27 @@ TEST_F(DriveFolder, OneThatFailsToOpenIsTriedAgain) {
   answered.get_future().wait();
   EXPECT_TRUE((*drives[0])->opened());
   (*drives[0])->Stop();
+}
+
+TEST_F(DriveFolder, ButNoneIsMadeInItsPlaceWhileItIsUnmounted) {
+  const std::string mounted = folder_ + "/mounted";
+  const std::string path = OpenDriveFile(mounted, 16 * kMiB)->path;
+  io::Descriptor lingering(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_EQ(flock(lingering.number(), LOCK_EX), 0);
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
+  const auto usual = spdlog::default_logger();
+  const auto watched = std::make_shared<spdlog::logger>("", log);
+  spdlog::set_default_logger(watched);
+  auto drives = OpenDrives({mounted}, 16 * kMiB, 1h);
+  Drive& drive = **drives[0];
+  std::filesystem::rename(mounted, folder_ + "/away");
+  lingering = io::Descriptor();
+  while (log->last_raw().size() < 2 && !drive.opened()) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(std::filesystem::remove_all(mounted), 0U);
+  std::filesystem::rename(folder_ + "/away", mounted);
+  while (!drive.opened()) std::this_thread::sleep_for(10ms);
+  drive.Stop();
+  spdlog::set_default_logger(usual);
 }
 
 TEST_F(DriveFolder, AnErrorThatNoSettingCausesMeansABadDrive) {

@@ -1,0 +1,12 @@
+# A remark in the secret file revoked a token
+
+**Who found it.** A tester of the clients, a model.
+
+**How it showed.** `# never auto-revoke chat-2` revoked `chat-2`. So did `(revoke chat-2 ...)`, `TODO:revoke` and `unrevoke`.
+
+**The cause.** An earlier fix. A revocation that is appended to a file without a last newline is stuck to the line before, which may be a remark. So any `revoke` that followed a character other than a blank counted.
+
+**The fix.** It counts only after what can end a line: a letter, a digit, `_`, `.`, `!`, `?` or `)`. The word `unrevoke` does not count.
+No rule can tell all such cases apart. A revocation that is stuck to a remark which ends in another sign, such as a row of dashes, is missed, as it was in `217af9ec`.
+
+**The test.** `test_a_revocation_holds_however_it_is_typed` has three such remarks, and failed before.
