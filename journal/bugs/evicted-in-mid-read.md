@@ -18,6 +18,7 @@ Only one request of a read, to any node, now counts as a read. Before, two holde
 **Options that were dropped.** A flag on the last request reaches only one holder. A message with an answer would occupy a connection, and make the next read open another.
 
 **A wrong guess.** I first kept the old limit of 1 s of silence. The test on real processes passed 40 times in 40, but failed 6 times in 12 with twelve pools on one core: a chunk that lies in buffers adds to the pause.
+And a replica first remembered only one read, so two that overlapped protected it for 5 s after both had ended. It now remembers four (`LongReadsThatOverlapProtectAnObjectUntilTheLastEnds`).
 
 **The tests.** The stories `PutsEvictIdleObjectsBeforeThoseInMidRead` and `ButThoseWhoseReadsHaveEndedGoBeforeNewOnes` replace that test, whose result depended on the machine's speed.
 The first fails on all 8 seeds if requests do not say that more will follow. The second does if the end is not sent, or if every request counts.

@@ -9,7 +9,8 @@ namespace {
 
 // The highest go first. Otherwise the heap would shrink in one step, under a lock that other threads need.
 void Free(std::vector<std::string> strings) {
-  std::erase_if(strings, [](const std::string& each) { return each.size() <= sizeof each; });
+  // A short one lies inside its object, so its address would change as it is sorted.
+  std::erase_if(strings, [](const std::string& each) { return each.capacity() == std::string().capacity(); });
   std::ranges::sort(strings, {}, [](const std::string& each) { return each.data(); });
   while (!strings.empty()) strings.pop_back();
 }

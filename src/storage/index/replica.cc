@@ -1,6 +1,8 @@
 #include "storage/index/replica.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 
 #include "base/check.h"
 
@@ -15,13 +17,22 @@ constexpr Duration kLongestPauseInARead = 5s;
 constexpr Duration kReadsFadeOver = 2s;
 constexpr double kBeingReadFrom = 3;
 
+// One word names up to four long reads that are under way, by part of their random ids. 0 is a free place.
+using Tags = std::array<uint16_t, 4>;
+uint16_t TagOf(uint64_t id) { return std::max<uint16_t>(static_cast<uint16_t>(id), 1); }
+
 }  // namespace
 
 void ReadHistory::Add(uint32_t reads, Time now, uint64_t long_read) {
   if (long_read != 0) {
-    // The read that it displaces keeps its time, since its end would go unnoticed.
-    if (std::exchange(long_read_, long_read) != long_read)
+    Tags tags = now < long_read_until_ ? std::bit_cast<Tags>(long_read_) : Tags();
+    auto* place = std::ranges::find(tags, TagOf(long_read));
+    if (place == tags.end()) place = std::ranges::min_element(tags);
+    // A read that it displaces keeps its time, since its end would go unnoticed.
+    if (*place != 0 && *place != TagOf(long_read))
       in_demand_until_ = std::max(in_demand_until_, long_read_until_);
+    *place = TagOf(long_read);
+    long_read_ = std::bit_cast<uint64_t>(tags);
     long_read_until_ = now + kLongestPauseInARead;
   }
   if (reads == 0) return;
@@ -31,7 +42,10 @@ void ReadHistory::Add(uint32_t reads, Time now, uint64_t long_read) {
 }
 
 void ReadHistory::EndLongRead(uint64_t id) {
-  if (id == long_read_) long_read_until_ = kLongAgo;
+  auto tags = std::bit_cast<Tags>(long_read_);
+  std::ranges::replace(tags, TagOf(id), uint16_t{0});
+  long_read_ = std::bit_cast<uint64_t>(tags);
+  if (long_read_ == 0) long_read_until_ = kLongAgo;
 }
 
 double ReadHistory::recent(Time now) const { return reads_.At(now, kReadsFadeOver); }

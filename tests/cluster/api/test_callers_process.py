@@ -2,11 +2,12 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from cluster.api.test_exit_and_fork import compile_program
-from local_pool import BUILD, NATIVE_ENVIRONMENT, PATIENCE, ROOT, run_program, run_python
+from local_pool import BUILD, PATIENCE, ROOT, run_program, run_python
 
 without_sanitizers = pytest.mark.skipif("san" in BUILD.name, reason="the program is built without them")
 
@@ -76,13 +77,17 @@ int main(int count, char** argv) {
 """
 
 
+def build_host_and_plugin(plugin: str, folder: Path) -> list[Path]:
+    library = ["-shared", "-fPIC", f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lrangewell"]
+    for name, source, flags in ("plugin.so", plugin, library), ("host", HOST, ["-ldl"]):
+        command = ["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", "-o", folder / name, *flags]
+        subprocess.run(command, input=source, text=True, check=True)
+    return [folder / "host", folder / "plugin.so"]
+
+
 @without_sanitizers
 def test_a_plugins_call_in_an_exit_handler_ends(start_pool, tmp_path) -> None:
-    library = ["-shared", "-fPIC", f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lrangewell"]
-    for name, source, flags in ("plugin.so", PLUGIN, library), ("host", HOST, ["-ldl"]):
-        command = ["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", "-o", tmp_path / name, *flags]
-        subprocess.run(command, input=source, text=True, check=True)
-    command = [tmp_path / "host", tmp_path / "plugin.so", start_pool().address]
+    command = [*build_host_and_plugin(PLUGIN, tmp_path), start_pool().address]
     assert subprocess.check_output(command, text=True, timeout=PATIENCE) == "stored\n"
     # A host that has used OpenSSL first has that cleaned up before its own handler.
     assert "exiting" in subprocess.check_output([*command, "libcrypto.so"], text=True, timeout=PATIENCE)
@@ -145,9 +150,7 @@ asyncio.run(give_up())
 def test_a_cancelled_call_holds_up_neither_its_loop_nor_the_exit(start_pool, call: str) -> None:
     cluster = start_pool(metas=1, nodes=1, replicas=1)
     command = [sys.executable, "-c", GIVE_UP, cluster.address, f"pool.{call}, timeout=3600)"]
-    with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=NATIVE_ENVIRONMENT
-    ) as caller:
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
         assert caller.stdout.readline()
         cluster.pause("meta:0")
         caller.communicate(timeout=PATIENCE)
