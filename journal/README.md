@@ -421,7 +421,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [unmounted-drive-was-replaced.md](bugs/unmounted-drive-was-replaced.md): A held drive that was unmounted for a moment was given up
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
-- [unusable-certificate-taken-up.md](bugs/unusable-certificate-taken-up.md): A server takes up a renewed certificate that cannot work (open)
+- [unusable-certificate-taken-up.md](bugs/unusable-certificate-taken-up.md): A server took up a renewed certificate that could not work
 - [up-and-token-overwrote-keys.md](bugs/up-and-token-overwrote-keys.md): `up` overwrote a key and a token, and `token -o` the pool's secret
 - [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out

@@ -6,7 +6,13 @@
 
 **Fix, in part.** When a handshake is denied, a lookup asks the standby, and a put tries other nodes. They end as *denied* only if that does not help.
 
-**Still open.** Changes and misses need the owner, which keeps its shards since its connections to the nodes are old. Forwarding was weighed and left: the other server's new connection fails the same check, so a denial would become a timeout.
+**The second fix.** Changes and misses need the owner, which kept its shards since its connections to the nodes were old. Forwarding was weighed and left: the other server's new connection fails the same check.
 The owner must give its shards up, but only if another server's certificate is good. Most pools share one certificate, and would otherwise stop when it expires, though their open connections work.
+That is already the rule for a server that keeps losing the ledger, so one whose certificate has expired now calls itself unsteady too. No message changed.
+`test_a_meta_server_owns_no_shards_while_its_certificate_has_expired` failed before. While all have expired, no server counts as steadier or better informed than another.
+
+With only that, the test passed but took a minute: a client that was denied did not ask for a new map. It now does.
+
+**Still open.** A server cannot know that only some client distrusts its authority.
 
 **Tests.** `test_reads_get_round_a_meta_server_with_a_bad_certificate` and `test_puts_get_round_a_node_with_a_bad_certificate`. `test_puts_get_round_a_meta_server_with_a_bad_certificate` is expected to fail. They use an authority that only the client distrusts, so that they need no clock.

@@ -52,6 +52,23 @@ KeySources WithAbsolutePaths(KeySources sources) {
   return sources;
 }
 
+// The TLS files, unless their certificate has a fault that `old`'s lacked. `in_use` then describes the new
+// one.
+Result<Keys> LoadRenewal(const KeySources& sources, const io::TlsContext::Ptr& old,
+                         io::CertificateReport& in_use) {
+  Result<Keys> keys = LoadKeys({.tls = sources.tls});
+  if (!keys.ok() || !keys->tls) return keys;
+  const io::CertificateReport report = io::CheckOwnCertificate(*keys->tls, sources.host, sources.for_etcd);
+  // A change of the authorities alone is never held up.
+  for (size_t check = 0; check < report.size() && !keys->tls->HasCertificateOf(*old); ++check) {
+    // One that only some peers accept is better than one that has expired.
+    const bool counts = check == io::kAsServer || !io::OwnCertificateHasExpired(*old);
+    if (counts && in_use.at(check).ok() && !report.at(check).ok()) return report.at(check);
+  }
+  in_use = report;
+  return keys;
+}
+
 }  // namespace
 
 struct KeyWatcher::Shared {
@@ -62,7 +79,8 @@ struct KeyWatcher::Shared {
 };
 
 void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
-                       std::map<std::string, std::string> seen, bool certified, Credentials& credentials) {
+                       std::map<std::string, std::string> seen, io::CertificateReport in_use,
+                       Credentials& credentials) {
   // Whether the token or secrets, and the TLS files, could be used. Time alone may mend a failure, so the
   // files are then tried again though they have not changed.
   constexpr std::pair kBothUsable(true, true);
@@ -82,16 +100,7 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     // One by one, so that a certificate that cannot be used holds up no revocation.
     Result<Keys> keys =
         LoadKeys({.token = sources.token, .secrets = sources.secrets, .only_user = sources.only_user});
-    Result<Keys> tls = LoadKeys({.tls = sources.tls});
-    if (tls.ok() && tls->tls) {
-      const Status check = tls->tls->CheckOwnCertificate(sources.host);
-      // A change of the authorities alone is never held up.
-      if (!check.ok() && certified && !tls->tls->HasCertificateOf(*credentials.keys()->tls)) {
-        tls = check;
-      } else {
-        certified = check.ok();
-      }
-    }
+    const Result<Keys> tls = LoadRenewal(sources, credentials.keys()->tls, in_use);
     const Status status = keys.ok() ? tls.status() : keys.status();
     Keys next = keys.ok() ? std::move(*keys) : *credentials.keys();
     // A slip on another line must not keep a token valid.
@@ -147,12 +156,13 @@ Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
   const io::ForkGuard guard;  // Only now, so that a file which blocks holds up no fork.
   Result<Keys> keys = LoadKeys(sources);
   if (!keys.ok()) return keys.status();
-  const bool certified = keys->tls && keys->tls->CheckOwnCertificate(sources.host).ok();
+  io::CertificateReport report;
+  if (keys->tls) report = io::CheckOwnCertificate(*keys->tls, sources.host, sources.for_etcd);
   KeyWatcher watcher;
   watcher.credentials_ = std::make_shared<Credentials>(std::move(*keys));
   if (!seen.empty()) {
     watcher.shared_ = std::make_shared<Shared>();
-    watcher.thread_ = std::thread(Watch, watcher.shared_, watched, std::move(seen), certified,
+    watcher.thread_ = std::thread(Watch, watcher.shared_, watched, std::move(seen), report,
                                   std::ref(*watcher.credentials_));
   }
   return watcher;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "access/credentials.h"
+#include "io/tls/own_certificate.h"
 
 namespace rangewell::access {
 
@@ -24,13 +25,14 @@ struct KeySources {
   io::TlsFiles tls;
   std::string host;  // By which peers reach a server, and which its certificate must therefore name.
   std::optional<uid_t> only_user = {};  // As in Keys.
+  bool for_etcd = false;                // Which asks its clients for their certificates.
 };
 
 Result<Keys> LoadKeys(const KeySources& sources);
 
 // If any source is a file, a thread looks at it for as long as this object lasts. A file that cannot be used
 // is complained of and tried again, and the keys stay as they were. So is a certificate that peers would
-// refuse, unless they would have refused the one in use too.
+// refuse, unless they would have refused the one in use on the same count.
 class KeyWatcher {
  public:
   static Result<KeyWatcher> Start(const KeySources& sources);
@@ -45,7 +47,8 @@ class KeyWatcher {
 
   KeyWatcher() = default;
   static void Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
-                    std::map<std::string, std::string> seen, bool certified, Credentials& credentials);
+                    std::map<std::string, std::string> seen, io::CertificateReport in_use,
+                    Credentials& credentials);
 
   std::shared_ptr<Credentials> credentials_;
   std::shared_ptr<Shared> shared_;

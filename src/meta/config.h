@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -22,6 +23,7 @@ struct Config {
   // What turns the loop's time into Unix time. Epochs keep up with that, so that they rise even past those
   // which a restored ledger has forgotten. Nothing else depends on it.
   std::optional<Duration> to_unix_time = {};
+  std::function<bool()> certificate_expired = [] { return false; };
 };
 
 }  // namespace rangewell::meta

@@ -107,6 +107,7 @@ Response Scrape(meta::Server& server, const access::Grant& visitor) {
 std::string WhyNotReady(meta::Server& server) {
   const meta::Membership& membership = server.membership();
   if (membership.leaving()) return "it is handing its shards over";
+  if (membership.certificate_expired()) return "its certificate has expired: renew it";
   if (!membership.confirmed()) return "it has not joined the pool, or cannot write to the ledger";
   if (membership.disowned()) return "the nodes belong to another pool: check its --ledger";
   if (membership.cut_off())

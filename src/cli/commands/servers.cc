@@ -20,6 +20,7 @@
 #include "cli/stop_signals.h"
 #include "io/host_limits.h"
 #include "io/loop_threads.h"
+#include "io/tls/own_certificate.h"
 #include "launch/process.h"
 #include "ledger/open.h"
 #include "meta/server.h"
@@ -214,10 +215,18 @@ Status RunMeta(const MetaOptions& options) {
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
   config.max_connections = sysconf(_SC_OPEN_MAX);
-  const auto ledger_keys = access::KeyWatcher::Start(
-      options.ledger_tls.empty() ? access::KeySources{.tls = options.server.tls, .host = process->host}
-                                 : access::KeySources{.tls = options.ledger_tls});
+  access::KeySources for_ledger{.tls = options.ledger_tls, .for_etcd = true};
+  if (for_ledger.tls.empty() && options.ledger.starts_with("etcd:")) {
+    for_ledger.tls = options.server.tls;
+    for_ledger.host = process->host;
+  }
+  const auto ledger_keys = access::KeyWatcher::Start(for_ledger);
   if (!ledger_keys.ok()) return ledger_keys.status();
+
+  config.certificate_expired = [credentials = config.credentials] {
+    const io::TlsContext::Ptr tls = credentials->keys()->tls;
+    return tls && io::OwnCertificateHasExpired(*tls);
+  };
 
   io::LoopThreads threads(1, "meta");
   io::Loop& loop = *threads.loops().front();

@@ -152,8 +152,9 @@ void Router::AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Lis
           const std::string& error = server->last_error();
           std::string reason = "the meta server " + server->address() + ": " +
                                (error.empty() ? "it may no longer own the key" : error);
-          return server->denied() ? done(wire::ResponseMessage(wire::DENIED, reason).response(), true)
-                                  : Unheard(reason, done);
+          if (!server->denied()) return Unheard(reason, done);
+          Refresh();  // One whose certificate has expired hands its shards over.
+          return done(wire::ResponseMessage(wire::DENIED, reason).response(), true);
         }
         if (listed && answer->has_listing()) return listed(std::move(*answer->mutable_listing()));
         if (answer->response().answer() != wire::NO_LEDGER)

@@ -79,28 +79,6 @@ Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
   return loaded;
 }
 
-Status TlsContext::CheckOwnCertificate(const std::string& host) const {
-  X509* const own = SSL_CTX_get0_certificate(native());
-  if (own == nullptr) return {};
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(native(), &chain);
-  const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
-                                                                         X509_STORE_CTX_free);
-  RW_CHECK(check && X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(native()), own, chain) == 1);
-  X509_VERIFY_PARAM* const expected = X509_STORE_CTX_get0_param(check.get());
-  if (!host.empty()) {
-    X509_VERIFY_PARAM_set_purpose(expected, X509_PURPOSE_SSL_SERVER);
-    if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1)
-      X509_VERIFY_PARAM_set1_host(expected, host.c_str(), 0);
-  }
-  const bool accepted = X509_verify_cert(check.get()) == 1;
-  ERR_clear_error();
-  if (accepted) return {};
-  return {Code::kInvalid,
-          fmt::format("peers would refuse the TLS certificate{}: {}", host.empty() ? "" : " for " + host,
-                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())))};
-}
-
 bool TlsContext::HasCertificateOf(const TlsContext& other) const {
   const auto signature = [](const TlsContext& of) {
     const ASN1_BIT_STRING* bits = nullptr;

@@ -31,9 +31,6 @@ class TlsContext {
   // They go with the context, so none outlasts the authorities that it was checked against.
   const std::shared_ptr<SessionCache>& sessions() const { return sessions_; }
 
-  // Whether a peer with the same authorities would now accept its certificate, for `host` if that is not
-  // empty. Ask before any other thread has this context, since OpenSSL fills caches as it checks.
-  Status CheckOwnCertificate(const std::string& host) const;
   bool HasCertificateOf(const TlsContext& other) const;
 
  private:

@@ -51,6 +51,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
       address_(config.advertise),
       domain_(config.domain.empty() ? std::string(HostOf(config.advertise)) : config.domain),
       to_unix_time_(config.to_unix_time),
+      certificate_expired_(config.certificate_expired),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
       gossip_(roster),
@@ -116,7 +117,7 @@ std::string Membership::NextRenewal(size_t nodes) {
   wire::MemberRenewal renewal;
   renewal.set_count(++renewals_);
   renewal.set_nodes(static_cast<uint32_t>(nodes));
-  renewal.set_unsteady(!steadiness_.Steady(loop_.Now()));
+  renewal.set_unsteady(!Steady());
   gossip_.AddTo(renewal);
   return renewal.SerializeAsString();
 }
@@ -300,7 +301,7 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
     const auto watch = watches_.find(other.id());
     if (other.id() == id_ || other.leaving() || other.cut_off() || watch == watches_.end()) return false;
     const size_t theirs = watch->second.nodes;
-    const bool steadier = !watch->second.unsteady && !steadiness_.Steady(loop_.Now());
+    const bool steadier = !watch->second.unsteady && !Steady();
     // An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
     const bool better_informed =
         watch->second.hearing_more_for >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
@@ -495,7 +496,8 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
     next_complaint_ = loop_.Now() + kComplainEvery;
     spdlog::error("this server is given no shards, since {}",
-                  confirmed() && steadiness_.Steady(loop_.Now())
+                  certificate_expired() ? "its certificate has expired: renew it"
+                  : confirmed() && Steady()
                       ? fmt::format("only {} nodes reach it at {}: check its --advertise, its secret, its "
                                     "certificate and its network",
                                     nodes_up_, address_)

@@ -76,6 +76,7 @@ class Membership {
 
   // Whether it is kept from owning shards, since another member is steadier, or is reached by far more nodes.
   bool cut_off() const;
+  bool certificate_expired() const { return certificate_expired_(); }
   bool OwnsShards(const wire::PoolMap& map) const;
   void set_nodes_up(size_t count);
 
@@ -122,6 +123,9 @@ class Membership {
   void Answered();
   bool MayRenew() const;
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
+  // No new connection reaches a server whose certificate has expired. If all have, none is steadier than
+  // another.
+  bool Steady() const { return steadiness_.Steady(loop_.Now()) && !certificate_expired(); }
   bool Outdone(const wire::PoolMap& map) const;
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;
@@ -147,6 +151,7 @@ class Membership {
   const std::string address_;
   std::string domain_;
   std::optional<Duration> to_unix_time_;
+  const std::function<bool()> certificate_expired_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
   Gossip gossip_;

@@ -172,9 +172,7 @@ def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
     old_authority = tmp_path / "old.pem"
     old_authority.write_text((cluster.directory / "ca.pem").read_text())
     output_of("certs", "--replace", cluster.directory)
-    # A meta server also watches the same files for its ledger, and says so for each.
-    for name, times in [(name, 2 if name.startswith("meta") else 1) for name in logs(cluster)]:
-        eventually(lambda name=name, times=times: logs(cluster)[name].count("new ones are in use") >= times)
+    eventually(lambda: all("new ones are in use" in log for log in logs(cluster).values()))
 
     def round_trip():
         with cluster.connect() as client:
