@@ -371,6 +371,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [first-page-stops-the-pool.md](bugs/first-page-stops-the-pool.md): Flipped bits in a SQLite ledger's first page stopped the pool
 - [socket-names-taken.md](bugs/socket-names-taken.md): Another user took a socket's name, and a node lost its memory or its clients
 - [hangup-frees-kept-memory.md](bugs/hangup-frees-kept-memory.md): SIGHUP freed a node's memory though it had a custodian
+- [bad-block-rests-a-drive.md](bugs/bad-block-rests-a-drive.md): One bad block stops all writes to a drive (open)
 - [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log froze a server
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
