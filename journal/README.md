@@ -154,6 +154,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
+- [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)

@@ -23,8 +23,8 @@ Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size, bool m
 
 Code CodeForOpening(int error, const std::string& path);  // Unavailable or Invalid, for an errno.
 
-// Opens them side by side, and fails only for wrong settings. One that cannot be opened within `patience`, or
-// at the first try, is given as a drive that has stalled, and that answers once it has been opened.
+// Opens them side by side, and fails only for wrong settings. One that hangs for `patience`, or keeps failing
+// for a lease, is given as a drive that has stalled, and that answers once it has been opened.
 std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::string>& folders, uint64_t size,
                                                        Duration patience);
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/limits.h"
 #include "storage/disk/file_drive.h"
 
 namespace rangewell::storage {
@@ -92,7 +93,7 @@ class LateDrive final : public Drive {
 
 std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::string>& folders, uint64_t size,
                                                        Duration patience) {
-  const auto until = std::chrono::steady_clock::now() + patience;
+  const auto began = std::chrono::steady_clock::now();
   std::vector<std::pair<std::shared_ptr<Opening>, std::thread>> openings;
   for (const std::string& folder : folders) {
     const auto opening = std::make_shared<Opening>();
@@ -101,8 +102,11 @@ std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::st
   std::vector<Result<std::unique_ptr<Drive>>> drives;
   for (auto& [opening, thread] : openings) {
     std::unique_lock lock(opening->mutex);
-    opening->tried.wait_until(lock, until, [&opening = opening] { return opening->outcome.has_value(); });
-    opening->late = !opening->outcome || (!opening->drive && opening->outcome->code() != Code::kInvalid);
+    opening->tried.wait_until(lock, began + patience,
+                              [&opening = opening] { return opening->outcome.has_value(); });
+    opening->late = !opening->tried.wait_until(lock, began + kLease, [&opening = opening] {
+      return opening->drive || (opening->outcome && opening->outcome->code() == Code::kInvalid);
+    });
     if (opening->late) {
       thread.detach();
       drives.emplace_back(std::unique_ptr<Drive>(

@@ -23,9 +23,17 @@ using testing::HasSubstr;
 // In the working folder, since /tmp may have no direct I/O.
 class DriveFolder : public testing::Test {
  protected:
-  DriveFolder() { RW_CHECK(mkdtemp(folder_.data()) != nullptr); }
-  ~DriveFolder() override { std::filesystem::remove_all(folder_); }
+  DriveFolder() {
+    RW_CHECK(mkdtemp(folder_.data()) != nullptr);
+    spdlog::default_logger()->sinks().push_back(log_);
+  }
+  ~DriveFolder() override {
+    spdlog::default_logger()->sinks().pop_back();
+    std::filesystem::remove_all(folder_);
+  }
 
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
   std::string folder_ = "drive-XXXXXX";
 };
 
@@ -78,25 +86,32 @@ TEST_F(DriveFolder, OneThatFailsToOpenIsTriedAgain) {
   (*drives[0])->Stop();
 }
 
+// Or its objects would be misses before it had been silent for a lease.
+TEST_F(DriveFolder, TheStartWaitsForOneThatFailsOnlyForAMoment) {
+  const std::string path = PathOfDriveIn(folder_);
+  ASSERT_EQ(mknod(path.c_str(), S_IFSOCK | S_IRUSR | S_IWUSR, 0), 0);
+  auto opening = std::async(std::launch::async, [&] { return OpenDrives({folder_}, 16 * kMiB, 1h); });
+  while (log_->last_raw().empty()) std::this_thread::sleep_for(10ms);
+  std::filesystem::remove(path);
+  auto drives = opening.get();
+  EXPECT_TRUE((*drives[0])->opened());
+  (*drives[0])->Stop();
+}
+
 TEST_F(DriveFolder, ButNoneIsMadeInItsPlaceWhileItIsUnmounted) {
   const std::string mounted = folder_ + "/mounted";
   const std::string path = OpenDriveFile(mounted, 16 * kMiB)->path;
   io::Descriptor lingering(open(path.c_str(), O_RDWR | O_CLOEXEC));
   ASSERT_EQ(flock(lingering.number(), LOCK_EX), 0);
-  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
-  const auto usual = spdlog::default_logger();
-  const auto watched = std::make_shared<spdlog::logger>("", log);
-  spdlog::set_default_logger(watched);
   auto drives = OpenDrives({mounted}, 16 * kMiB, 1h);
   Drive& drive = **drives[0];
   std::filesystem::rename(mounted, folder_ + "/away");
   lingering = io::Descriptor();
-  while (log->last_raw().size() < 2 && !drive.opened()) std::this_thread::sleep_for(10ms);
+  while (log_->last_raw().size() < 2 && !drive.opened()) std::this_thread::sleep_for(10ms);
   EXPECT_EQ(std::filesystem::remove_all(mounted), 0U);
   std::filesystem::rename(folder_ + "/away", mounted);
   while (!drive.opened()) std::this_thread::sleep_for(10ms);
   drive.Stop();
-  spdlog::set_default_logger(usual);
 }
 
 TEST_F(DriveFolder, AnErrorThatNoSettingCausesMeansABadDrive) {
