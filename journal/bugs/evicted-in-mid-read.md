@@ -33,4 +33,6 @@ Failed reads, one run each on four cores of a busy machine, with the limit of 1 
 
 On four cores `cold` is too slow to show the first bug. The second row reads each of about 185 objects five times a second, so it is probably [the case that is left](new-objects-evicted-first.md#still-open).
 
+With the final code, the first row failed 5, 0 and 0 reads; the cause of the 5 was not recorded. The second failed 379 and 273, beside 378 for the guess. `cold --seconds 3` failed none of 185.
+
 **The cost.** One small message to each node that a read of several requests has asked, and 16 bytes for each replica that has been read. A read that two holders share is now one hit in the figures, and not two.

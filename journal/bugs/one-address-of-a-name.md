@@ -13,7 +13,7 @@ IPv4 still goes before IPv6, so that `localhost` leads to the same socket as bef
 **The test.** `tests/cluster/test_host_names.py`, with servers that have stopped, have no power, or hang.
 
 **Short timeouts.** A connect of under 2 s still failed if it happened on the hung server. Now the question is repeated on a new connection after each quarter of the timeout, or 2 s. The first connection stays, since
-hanging up that soon would fail a server that is only slow. The same test now also connects with 1.4 s.
+hanging up that soon would fail a server that is only slow. The same test now also connects with 1.4 s, and fails at `217af9ec`. At first it passed there, once its retries had filled the hung servers' queues.
 
 **Not covered.** The ledger's client tries an etcd name's addresses in turn and not in a race, so list etcd's members one by one.
 

@@ -61,7 +61,7 @@ def test_new_clients_and_nodes_find_the_one_live_server(
             server = sockets.enter_context(socket.socket())
             server.bind(address)
             if others == "hung":
-                server.listen()
+                server.listen(4096)
             elif others == "without power":  # A listener whose queue is full answers nothing.
                 server.listen(0)
                 sockets.enter_context(socket.create_connection(address))
