@@ -203,7 +203,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
 - [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): A passing error closed a SQLite ledger for good, or cost it rows
-- [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading (open)
+- [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
 - [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner (open)
@@ -216,10 +216,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices (open)
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
-- [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace (open)
+- [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace
 - [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process
 - [put-many-with-attributes-ends-late.md](bugs/put-many-with-attributes-ends-late.md): `put_many` with large attributes ends late
-- [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied (open)
+- [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied
 - [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
 - [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends
 - [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts
@@ -393,7 +393,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [lifted-quota-returned.md](bugs/lifted-quota-returned.md): After a wipe, a server that had been paused put a lifted quota back
-- [surplus-copies-make-a-drain-evict.md](bugs/surplus-copies-make-a-drain-evict.md): A drain or a crash makes a quota evict, when surplus copies replace replicas on a disk (open)
+- [surplus-copies-make-a-drain-evict.md](bugs/surplus-copies-make-a-drain-evict.md): A drain or a crash makes a quota evict, when surplus copies replace replicas on a disk
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
@@ -477,6 +477,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [outgoing-replicas-not-counted.md](bugs/outgoing-replicas-not-counted.md): A restart evicted from a namespace within its quota, and another stayed at four times its own
 - [drain-filled-the-disk-records.md](bugs/drain-filled-the-disk-records.md): A drain evicted thousands from a drive that was five sixths empty
 - [drain-overwrote-a-full-drive.md](bugs/drain-overwrote-a-full-drive.md): A drain overwrote a full drive beside an empty one
+- [buffers-taken-for-records.md](bugs/buffers-taken-for-records.md): A node with a disk kept the memory that it had set aside for tiny objects
+- [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room
+- [put-after-reads-evicted.md](bugs/put-after-reads-evicted.md): After reads, one put evicted beside an idle drive
+- [reads-took-objects-off-a-drive.md](bugs/reads-took-objects-off-a-drive.md): Reads alone took labelled objects off a full drive
+- [quotas-off-after-a-wipe.md](bugs/quotas-off-after-a-wipe.md): No quota is enforced after a wipe while a meta server is gone (open)
 - [no-copies-onto-empty-drives.md](bugs/no-copies-onto-empty-drives.md): Repairs and drains stopped, though the drives were nearly empty
 - [copies-took-all-that-was-saved.md](bugs/copies-took-all-that-was-saved.md): A put beside a drain evicted an object that had not been saved yet
 - [promotion-overwrote-the-drive.md](bugs/promotion-overwrote-the-drive.md): Reads alone evicted objects from a full drive

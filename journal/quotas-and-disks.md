@@ -27,9 +27,19 @@ The order then says to lose nothing, since the excess may be another node's copi
 
 The three new fields of the protocol, and the one of kept memory, are safe when absent. Under an older meta server a node still yields first, but another node may evict meanwhile.
 
+## One rule
+
+Yielding alone only [put the loss off](bugs/one-put-after-a-drain-evicts-all.md), and missed two ways in which a replica begins to count. The rule is now that **a quota evicts only for a put, and then no more than that adds, or when it is lowered.**
+So all that begins to count without a put yields, and what has yielded is no put's victim. These were rejected on paper:
+
+| Option | Verdict |
+| --- | --- |
+| The server that adds up keeps a debt of bytes put, and evicts no more | It would remove the charges. But a takeover forgets the debt, and an excess from any other cause would stay for ever |
+| An evicted waived copy passes its waiver on | It keeps the order of use, but the namespace never returns to its quota, even in a full pool |
+| Each put also evicts its size in waived copies | It returns to the quota, but a drain then costs objects after all |
+
 ## The price
 
 - A namespace at its quota gets little from promotions: what is promoted is the first to leave.
-- A waived copy that no drive has room for stays in memory, so the namespace holds more than its quota. It goes like a surplus copy: when the node needs room, or when puts exceed the quota and it is the oldest.
-  One put can then evict many. Passing them over would need a second order in the eviction policy.
-- About 60 bytes of heap for each replica that can yield.
+- A waived copy that no drive has room for stays in memory, so the namespace holds more than its quota. It goes when the node needs room, or the quota is lowered. Meanwhile puts evict newer objects, as they would if it were on a disk.
+- About 60 bytes of heap for each replica that can yield, and as much again for a copy.

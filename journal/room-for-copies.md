@@ -24,7 +24,7 @@ A node offers the saved replicas that others could replace at no loss, less a 16
 Saving ahead at every heartbeat would be simpler, but reads alone would then write to the drives.
 
 The search for something to save stops when drives have declined a quarter of memory. Otherwise a node of tiny objects would make them all outgoing, and lose its spares.
-So a node whose oldest quarter cannot be saved offers no more, even beside an empty drive.
+That once stopped all copies onto a node whose oldest quarter was tiny objects. The search now passes over what no drive would take, which stays in the policy.
 
 ## Not done
 

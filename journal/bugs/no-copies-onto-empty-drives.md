@@ -11,3 +11,6 @@
 **Test.** `ADrainUsesTheFreeRoomOfDrivesThatNoPutHasUsedLately` failed on 8 seeds of 8. Both scripts now show no harm, the second also with `--repair` and `--restart`.
 
 **Also.** The tester suspected, by reading, that a repair could wait for ever on spares whose offers had been voided. It now looks again every 2 ms, and gives up after 2 s. That has no test of its own.
+
+**A second cause.** Copies also stopped once drives had declined a quarter of memory, as they do tiny objects. A copy now asks the policy only for replicas that a drive could take.
+`CopiesGoOnThoughNoDriveTakesTheOldestQuarterOfMemory` made no copy before.

@@ -415,7 +415,7 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
     self.node = node;
   }
   if (self.node != nullptr) {
-    membership_->NoteDomain(heartbeat.domain());
+    membership_->NoteNode(heartbeat);
     bool drain_begins = heartbeat.draining() && !self.node->draining();
     roster_.TakeHeartbeat(*self.node, std::move(heartbeat));
     address_checks_.Check(*self.node);

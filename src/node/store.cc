@@ -45,6 +45,7 @@ Store::~Store() {
 
 void Store::AddDrives(const storage::DiskOptions& options, uint64_t log_id) {
   disk_ = std::make_unique<Disk>(*this, options, log_id);
+  NoteDisksInPool();
 }
 
 void Store::SetIncarnation(Incarnation incarnation) {
@@ -143,7 +144,8 @@ bool Store::Prepare(const std::string& key, const Version& version, std::string_
                     const ReplicaSet& replica_set, const Origin& origin) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindComplete(key, version, digest);
-  if (replica == nullptr || replica->stage != Stage::kSealed) return false;
+  if (replica == nullptr || replica->stage != Stage::kSealed || ExceedsNewQuota(*replica, origin))
+    return false;
   replica->stage = Stage::kPrepared;
   replica->replica_set = replica_set;
   replica->set_origin(origin);
@@ -160,12 +162,14 @@ bool Store::Confirm(const std::string& key, const Version& version, std::string_
 }
 
 void Store::SetReplicaSet(Replica& replica, const ReplicaSet& replica_set) {
-  if (replica.published() && replica.memory != nullptr) namespaces_.ChangeReplicaSet(replica, replica_set);
+  const bool joins =
+      replica.published() && replica.memory != nullptr && namespaces_.ChangeReplicaSet(replica, replica_set);
   replica.replica_set = replica_set;
+  if (joins && disks_in_pool_) SetCharge(replica, Charge::kCopy);
 }
 
 bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
-                    const ReplicaSet& replica_set, const Origin& origin, std::optional<OfCopy> copy) {
+                    const ReplicaSet& replica_set, const Origin& origin, std::optional<Age> copy) {
   std::lock_guard lock(mutex_);
   Replica* found = FindComplete(key, version, digest);
   if (found == nullptr) return false;
@@ -181,9 +185,9 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   const Time now = hooks_.now();
   replica.last_used = now;
   if (copy) {
-    replica.last_used -= copy->age.unused_for;
-    replica.NoteFollowers(copy->age.followers);
-    if (copy->pool_has_disks || disk_) replica.charge = Charge::kCopy;
+    replica.last_used -= copy->unused_for;
+    replica.NoteFollowers(copy->followers);
+    if (disks_in_pool_) replica.charge = Charge::kCopy;
   }
   MakeReadable(replica, now);
   pages_since_report_ += std::max(replica.pages, 1U);
@@ -311,6 +315,8 @@ void Store::LeavePolicy(Replica& replica) {
 
 void Store::EnterMemory(Replica& replica, Time now) {
   published_pages_ += replica.pages;
+  if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ += replica.pages;
+  if (replica.charge != Charge::kFull) copies_.Add(replica);
   namespaces_.SetInMemory(replica, true);
   if (replica.charge == Charge::kCopy) yielding_.Add(replica);
   EnterPolicy(replica, now);
@@ -319,6 +325,8 @@ void Store::EnterMemory(Replica& replica, Time now) {
 Pin Store::LeaveMemory(Replica& replica) {
   if (replica.published()) {
     published_pages_ -= replica.pages;
+    if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ -= replica.pages;
+    copies_.Remove(replica);
     namespaces_.SetInMemory(replica, false);
     yielding_.Remove(replica);
     replica.charge = Charge::kFull;

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <map>
 #include <mutex>
 #include <set>
 #include <string>
@@ -156,15 +157,12 @@ class Store {
   // Each is false, and does nothing, if the version has been taken off the list.
   // Or if the manifest would take its namespace over its share of the memory outside the arena.
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
-  // Or if the replica was written for another key or manifest than those that its owner names.
+  // Or if the replica was written for another key or manifest than those that its owner names. Prepare also
+  // refuses an object that exceeds a quota which has just been lowered.
   bool Prepare(const std::string& key, const Version& version, std::string_view digest,
                const ReplicaSet& replica_set, const Origin& origin);
-  struct OfCopy {
-    Age age;
-    bool pool_has_disks = false;
-  };
   bool Publish(const std::string& key, const Version& version, std::string_view digest,
-               const ReplicaSet& replica_set, const Origin& origin = {}, std::optional<OfCopy> copy = {});
+               const ReplicaSet& replica_set, const Origin& origin = {}, std::optional<Age> copy = {});
   // False unless it is published.
   bool Confirm(const std::string& key, const Version& version, std::string_view digest,
                const ReplicaSet& replica_set);
@@ -223,8 +221,12 @@ class Store {
 
   // Evicts a namespace's replicas while that takes its bytes no further than `gone`, and gives nothing if it
   // must be called again to finish. `on_quota_step` is called when the bytes that it gives have changed by
-  // `step`. Those that yield go first.
+  // `step`. Those that yield go first, and an object that alone exceeds the quota is reported as one of them.
   std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step, bool only_yielding = false);
+  // What the meta servers say, as in wire::MetaHeartbeat.
+  void NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered);
+  void ForgetQuota(uint64_t mark);
+  void NoteDisksInPool() { disks_in_pool_ = true; }
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
@@ -291,6 +293,17 @@ class Store {
 
  private:
   using InTheWay = storage::MemoryTier::InTheWay;
+  struct Quota {
+    uint64_t bytes = 0;
+    uint64_t lowered = 0;
+    Time lowered_at = kLongAgo;
+    bool recounting = false;  // Its copies have yet to count in full.
+
+    bool IsExceededBy(uint64_t size, const Origin& origin) const {
+      return bytes != 0 && size * origin.replicas > bytes;
+    }
+  };
+  using Kind = storage::EvictionPolicy::Kind;
   enum class Lacking { kPages, kAllowance };
   enum class Step { kNone, kDone, kUnfinished };    // The last is as in EvictionPolicy::Choice.
   static constexpr size_t kReplicasPerLock = 1024;  // In a pass over many. Readers wait meanwhile.
@@ -318,8 +331,12 @@ class Store {
   void EnterMemory(Replica& replica, Time now);
   Pin LeaveMemory(Replica& replica);
   Pin Yield(Replica& replica);
+  void SetCharge(Replica& replica, Charge charge);  // For one that is published and in memory.
+  Replica* FindOversized(uint64_t mark, const Quota& quota) const;
+  bool ExceedsNewQuota(const Replica& replica, const Origin& origin) const;
   bool MustStay(const Replica& replica) const;
-  storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark = {});
+  storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
+                                               Kind kind = Kind::kAny);
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
   bool WithinAllowance(size_t extra = 0);
 
@@ -357,13 +374,17 @@ class Store {
   storage::Allowance allowance_;
   const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
-  storage::AgeOrder yielding_;  // It also has some that have since lost their copies on a drive.
+  storage::AgeOrder yielding_;        // It also has some that have since lost their copies on a drive.
+  storage::AgeOrder copies_;          // All in memory that are not charged in full.
+  std::map<uint64_t, Quota> quotas_;  // By mark.
+  std::atomic<bool> disks_in_pool_ = false;
   storage::FailureLog failures_;
   Expiries expiries_;  // It has every published replica that expires.
   Time next_expiry_ = kNever;
   storage::Namespaces namespaces_{arena_->page_size(), hooks_.on_quota_step};
   uint64_t hits_ = 0;
   size_t published_pages_ = 0;
+  size_t savable_pages_ = 0;  // Those of them that are of Kind::kSavable.
   Time next_trim_ = kLongAgo;
   Time stale_lease_noted_ = kLongAgo;
   std::vector<Loss> losses_;

@@ -27,7 +27,7 @@ constexpr double kPromoteFromReads = 2.5;
 bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier::Saving saving) {
   for (size_t steps = 0;; ++steps) {
     std::lock_guard lock(store_.mutex_);
-    const auto [replica, unfinished] = ChooseToSave(page_count, saving);
+    const auto [replica, unfinished] = ChooseToSave(arrival, page_count, saving);
     // A repair runs on the thread that sends heartbeats.
     if ((replica == nullptr && !unfinished) || (saving == kForCopy && steps >= kReplicasPerLock)) {
       if (tier_.awaiting_room().count > 0) tier_.Wake();  // Objects may have left the drives meanwhile.
@@ -41,7 +41,8 @@ bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier:
 }
 
 // Nothing if enough is outgoing, for the pages and for the allowance alike.
-storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(size_t page_count, DiskTier::Saving saving) {
+storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival, size_t page_count,
+                                                          DiskTier::Saving saving) {
   const DiskTier::Amount coming =
       tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() : tier_.declined());
   // On small drives, more would be overwritten before it had left memory.
@@ -57,16 +58,30 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(size_t page_count, Dis
     return {};
   if (saving == kForCopy && !CanSaveForCopies()) return {};
   if (saving == kForPut && tier_.StopAwaitingRoom()) return {.unfinished = true};
-  if (lacks_pages) return store_.ChooseVictim();
+  // A copy has no use for what can only be evicted.
+  const Kind kind = saving == kForCopy ? Kind::kSavable : Kind::kAny;
+  if (lacks_pages) return store_.ChooseVictim({}, arrival, kind);
   for (const uint64_t mark : allowance.FurthestOverFirst()) {
-    if (const auto choice = store_.ChooseVictim(mark); choice.replica != nullptr || choice.unfinished)
+    if (const auto choice = store_.ChooseVictim(mark, arrival, kind);
+        choice.replica != nullptr || choice.unfinished)
       return choice;
   }
   return {};
 }
 
+bool Store::Disk::CanLeaveMemory(const Replica& replica) const {
+  return tier_.Open(replica) && (replica.outgoing || !tier_.IsTooLateToMove(replica));
+}
+
+Replica* Store::Disk::OldestBackInMemory(uint64_t mark) const {
+  return store_.yielding_.Oldest(mark, [&, now = Now()](const Replica& replica) {
+    return replica.outgoing || replica.BeingRead(now) || store_.MustStay(replica) || !CanLeaveMemory(replica);
+  });
+}
+
 void Store::Disk::SaveIfThereIsRoom(Replica& replica) {
-  if (replica.outgoing || tier_.FreeBytes(store_.arena_->page_size()) < replica.size) return;
+  if (replica.outgoing || tier_.Open(replica) || tier_.FreeBytes(store_.arena_->page_size()) < replica.size)
+    return;
   store_.LeavePolicy(replica);
   tier_.Admit(replica, kForCopy);
 }
@@ -88,7 +103,8 @@ Store::Disk::ForCopies Store::Disk::RoomForCopies() const {
   const auto beyond = [](size_t amount, size_t kept) { return amount - std::min(amount, kept); };
   const auto takeable = [&](size_t pages) { return std::min(free, beyond(pages, PagesKeptForPuts())); };
   const size_t now = takeable(tier_.saved().pages);
-  const size_t later = CanSaveForCopies() ? takeable(store_.published_pages_ - tier_.declined().pages) : now;
+  const size_t savable = std::min(store_.savable_pages_, store_.published_pages_ - tier_.declined().pages);
+  const size_t later = CanSaveForCopies() ? std::max(now, takeable(savable)) : now;
   return {now, free > 0 ? beyond(tier_.saved().overhead, store_.allowance_.limit() / kKeptForPutsOneIn) : 0,
           later - now};
 }
@@ -137,7 +153,7 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   if (replica->charge == Charge::kWaived && replica->outgoing) {
     Demote(*replica);
   } else {
-    if (replica->charge == Charge::kWaived) store_.namespaces_.SetCharge(*replica, Charge::kCopy);
+    if (replica->charge == Charge::kWaived) store_.SetCharge(*replica, Charge::kCopy);
     store_.yielding_.Add(*replica);
   }
   // A save for a copy began only when there was room for it, which a put's must not take meanwhile.
@@ -151,7 +167,7 @@ Arrival Store::Disk::WhySaving(const Version& version) const {
 // The records and manifests of what is on the drives have an allowance of their own, as large as memory's.
 void Store::Disk::KeepToAllowance(const Arrival& room_for, size_t reserved) {
   while (tier_.copies() > 0 && tier_.heap_bytes() + reserved > tier_.heap_limit())
-    LoseCopy(*tier_.OldestOn(nullptr), room_for);
+    LoseCopy(tier_.NextToLoseItsRecord(), room_for);
 }
 
 void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {
@@ -203,11 +219,8 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
     Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts()
                          ? tier_.NextToLeave(DiskTier::Among::kSaved, must_stay)
                          : nullptr;
-    if (saved == nullptr) {  // The drives are full, so one that was promoted earlier makes way.
-      saved = store_.yielding_.Oldest(MarkOf(copy.version), [&](const Replica& replica) {
-        return replica.outgoing || replica.BeingRead(Now()) || must_stay(replica) || !tier_.Open(replica);
-      });
-    }
+    // If the drives are full, one that was promoted earlier makes way.
+    if (saved == nullptr) saved = OldestBackInMemory(MarkOf(copy.version));
     if (saved == nullptr) return false;
     demoted = store_.Yield(*saved);
   }

@@ -55,6 +55,11 @@ class Store::Disk final : private storage::DiskLog::Owner {
   storage::DiskTier& tier() { return tier_; }
   // For a replica that is in memory and has been saved. It stays listed.
   Pin Demote(Replica& replica);
+  // Whether a drive has it, and would keep it for as long as it deserves.
+  bool CanLeaveMemory(const Replica& replica) const;
+  // An idle one of a namespace that can, though a use has kept it in memory or brought it back. It may be
+  // null.
+  Replica* OldestBackInMemory(uint64_t mark) const;
   // For one in memory. It leaves that once it has been saved.
   void SaveIfThereIsRoom(Replica& replica);
   // What copies may take from saved replicas, since others can be saved in their place at no loss.
@@ -87,7 +92,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void DisownCopy(Replica& replica);
   size_t PagesKeptForPuts() const;
   bool CanSaveForCopies() const;
-  storage::EvictionPolicy::Choice ChooseToSave(size_t page_count, storage::DiskTier::Saving saving);
+  storage::EvictionPolicy::Choice ChooseToSave(const Arrival& arrival, size_t page_count,
+                                               storage::DiskTier::Saving saving);
   void KeepToAllowance(const Arrival& room_for, size_t reserved = 0);
   void LoseCopy(Replica& replica, const Arrival& room_for);
   Arrival WhySaving(const Version& version) const;

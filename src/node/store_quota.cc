@@ -3,9 +3,50 @@
 // A quota counts what is in memory, so a promotion adds to it, and so does a copy of a replica that was on a
 // disk. Neither may cost an object. Such replicas therefore *yield*: they cease to count without being lost,
 // and the pool evicts for a quota only when no node has one left.
+//
+// A copy that has yielded is as good as on a disk, even while no drive has room for it: no put evicts it for
+// the quota. Only a lower quota makes it count again.
 #include "node/store_disk.h"
 
 namespace rangewell::node {
+
+void Store::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
+  std::lock_guard lock(mutex_);
+  Quota& quota = quotas_[mark];
+  quota.bytes = bytes;
+  if (lowered != 0 && lowered != quota.lowered) quota = {bytes, lowered, hooks_.now(), /*recounting=*/true};
+}
+
+void Store::ForgetQuota(uint64_t mark) {
+  std::lock_guard lock(mutex_);
+  quotas_.erase(mark);
+}
+
+// The key's owner may not have read that quota yet. Later it has, and it is this node that may be out of
+// date.
+bool Store::ExceedsNewQuota(const Replica& replica, const Origin& origin) const {
+  const auto quota = quotas_.find(replica.mark());
+  return quota != quotas_.end() && quota->second.IsExceededBy(replica.size, origin) &&
+         hooks_.now() < quota->second.lowered_at + kSilenceLimit;
+}
+
+// It can never fit, so nothing should be evicted to make room for it.
+Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
+  for (const Version& version : namespaces_.LargestInMemory(mark, quota.bytes / kMaxReplicas)) {
+    Replica* replica = FindPublished(version);
+    if (replica->charge == Charge::kFull && quota.IsExceededBy(replica->size, replica->origin()))
+      return replica;
+  }
+  return nullptr;
+}
+
+void Store::SetCharge(Replica& replica, Charge charge) {
+  namespaces_.SetCharge(replica, charge);
+  charge == Charge::kFull ? copies_.Remove(replica) : copies_.Add(replica);
+  if (charge == Charge::kCopy) yielding_.Add(replica);
+  if (InPolicy(replica)) policy_->NoteKind(replica);
+  if (replica.outgoing) disk_->tier().NoteCharge(replica);
+}
 
 // Its victims are not saved to a drive, where they would take others' room. Nor do their ages count, since
 // those say whether the pool is too small.
@@ -13,24 +54,32 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
   for (size_t left = kReplicasPerLock; left > 0; --left) {
     Pin victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
+    Quota& quota = quotas_[mark];
+    if (Replica* copy = quota.recounting ? copies_.Oldest(mark) : nullptr) {
+      SetCharge(*copy, Charge::kFull);
+      continue;
+    }
+    quota.recounting = false;
     Replica* replica = yielding_.Oldest(mark);
     const bool yields = replica != nullptr;
     if (yields && replica->charge != Charge::kCopy && !disk_->tier().Open(*replica)) {
       yielding_.Remove(*replica);
       continue;
     }
+    if (replica == nullptr) replica = FindOversized(mark, quota);
+    const bool goes_first = replica != nullptr;
     if (replica == nullptr && disk_)
       replica = disk_->tier().OldestOutgoing(mark, std::bind_front(&Store::MustStay, this));
     if (replica == nullptr) {
-      const auto [chosen, unfinished] = ChooseVictim(mark);
+      const auto [chosen, unfinished] = ChooseVictim(mark, {}, Kind::kNotWaived);
       if (unfinished) break;
       replica = chosen;
     }
     const Time now = hooks_.now();
     QuotaUse use{namespaces_.CountedBytes(mark), namespaces_.BytesGone(mark)};
-    if (replica == nullptr || (only_yielding && !yields) || use.gone >= gone ||
+    if (replica == nullptr || (only_yielding && !goes_first) || use.gone >= gone ||
         use.gone + replica->size > gone) {
-      if (replica != nullptr) use.next = {replica->size, now - replica->last_used, yields};
+      if (replica != nullptr) use.next = {replica->size, now - replica->last_used, goes_first};
       namespaces_.SetAlarm(mark, step);
       return use;
     }
@@ -42,20 +91,12 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
 
 // A copy that no drive has room for stays in memory, as a surplus copy does.
 Pin Store::Yield(Replica& replica) {
-  if (disk_ && InPolicy(replica) && disk_->tier().Open(replica)) {
-    // A drive hears of uses in memory only here. It then carries its copy on, or drops it if that is too
-    // late.
-    LeavePolicy(replica);
-    disk_->tier().Admit(replica, storage::DiskTier::Saving::kForCopy);
-    if (!disk_->tier().Open(replica)) {
-      ReturnToPolicy(replica);  // It may have been promoted, so still nothing is evicted for it.
-      if (replica.charge == Charge::kFull) namespaces_.SetCharge(replica, Charge::kCopy);
-      return nullptr;
-    }
+  if (disk_ && disk_->CanLeaveMemory(replica)) {
+    if (InPolicy(replica)) disk_->tier().NoteUse(replica);  // A drive does not hear of uses in memory.
+    return disk_->Demote(replica);
   }
-  if (disk_ && disk_->tier().Open(replica)) return disk_->Demote(replica);
   yielding_.Remove(replica);
-  namespaces_.SetCharge(replica, Charge::kWaived);
+  SetCharge(replica, Charge::kWaived);
   if (disk_) disk_->SaveIfThereIsRoom(replica);
   return nullptr;
 }

@@ -14,6 +14,7 @@ constexpr size_t kReserveOneIn = 128;
 // Trimming the heap holds up the threads that allocate, so it gets only this share of the time.
 constexpr int kTrimmingOneIn = 500;
 constexpr Duration kMinBetweenTrims = 2s;
+constexpr size_t kMaxNamespacesSearched = 8;
 
 }  // namespace
 
@@ -83,10 +84,12 @@ bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
 // Evicting what is being sent would free nothing.
 bool Store::MustStay(const Replica& replica) const { return replica.leaving || memory_.IsPinned(replica); }
 
-storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark) {
+storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
+                                                    Kind kind) {
   const auto must_stay = std::bind_front(&Store::MustStay, this);
-  const storage::EvictionPolicy::Search search{must_stay, hooks_.now(), mark};
-  return mark ? policy_->ChooseVictim(search) : storage::ChooseFairly(*policy_, namespaces_, search);
+  const storage::EvictionPolicy::Search search{must_stay, hooks_.now(), mark, kind};
+  if (mark) return policy_->ChooseVictim(search);
+  return storage::ChooseFairly(*policy_, namespaces_, memory_, index_.Find(arrival.version), search);
 }
 
 // Offers a spare, or else evicts, or at least gets nearer to one of them.
@@ -100,14 +103,25 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
     return replica != nullptr;
   };
   if (arrival.cause == Arrival::kRepair) return take_outgoing(Among::kSaved);
+  // Reads may have taken back all that was saved ahead. Their copies still serve until more has been.
+  const auto take_recalled = [&](uint64_t mark) {
+    Replica* replica = disk_->OldestBackInMemory(mark);
+    if (replica != nullptr) victim = Yield(*replica);
+    return replica != nullptr;
+  };
   const auto give_up = [&](std::optional<uint64_t> mark) {
     if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
-    if (!mark && take_outgoing(Among::kAllButSaving)) return true;
+    if (!mark && disk_ &&
+        (take_outgoing(Among::kSavedOrDeclined) ||
+         std::ranges::any_of(namespaces_.LargestFirst() | std::views::take(kMaxNamespacesSearched),
+                             take_recalled) ||
+         take_outgoing(Among::kAllButSaving)))
+      return true;
     if (Replica* outgoing = mark && disk_ ? disk_->tier().OldestOutgoing(*mark, must_stay) : nullptr) {
       victim = Evict(*outgoing, arrival);
       return true;
     }
-    const auto [replica, unfinished] = ChooseVictim(mark);
+    const auto [replica, unfinished] = ChooseVictim(mark, arrival);
     if (replica == nullptr) return unfinished;
     if (!may_offer || !spares_.Offer(*replica, arrival)) victim = Evict(*replica, arrival);
     return true;
@@ -173,7 +187,8 @@ void Store::SettleLoans() {
   next_trim_ = kNever;
   lock.unlock();
   const size_t resident = hooks_.trim_heap();
-  const size_t heap = resident - std::min(resident, arena_->PrivateBytes());
+  const size_t heap =
+      resident - std::min(resident, arena_->PrivateBytes() + storage::BlockBuffer::PooledBytes());
   lock.lock();
   next_trim_ = began + std::max<Duration>(kMinBetweenTrims, (hooks_.now() - began) * kTrimmingOneIn);
   while (allowance_.CanRepay(heap, memory_.lingering_overhead())) arena_->ReclaimSlab();

@@ -367,8 +367,56 @@ BUGS = [
     Bug(
         "room: a quota evicts for a copy",
         "src/node/store.cc",
-        "copy->pool_has_disks || disk_",
+        "if (disks_in_pool_) replica",
+        "if (false) replica",
+    ),
+    Bug(
+        "room: a quota evicts for a surplus copy",
+        "src/node/store.cc",
+        "joins && disks_in_pool_",
+        "joins && false",
+    ),
+    Bug(
+        "room: puts under way evict a smaller tenant",
+        "src/storage/eviction/fair_share.cc",
+        "puts_give_way && unused < kInUseFor",
+        "puts_give_way && false",
+    ),
+    Bug(
+        "room: the wrong namespace gives way for records",
+        "src/storage/disk/disk_tier.cc",
+        "by_excess.rbegin()",
+        "by_excess.begin()",
+    ),
+    Bug(
+        "room: a put evicts beside replicas that a drive has",
+        "src/node/store_room.cc",
+        "kMaxNamespacesSearched = 8",
+        "kMaxNamespacesSearched = 0",
+    ),
+    Bug(
+        "room: a put evicts all that was waived",
+        "src/node/store_quota.cc",
+        "Kind::kNotWaived",
+        "Kind::kAny",
+    ),
+    Bug(
+        "room: a lower quota leaves what was waived",
+        "src/node/store_quota.cc",
+        "/*recounting=*/true",
         "false",
+    ),
+    Bug(
+        "room: an object over a new quota is stored",
+        "src/node/store_quota.cc",
+        "lowered_at + kSilenceLimit",
+        "lowered_at",
+    ),
+    Bug(
+        "room: others go for what can never fit",
+        "src/node/store_quota.cc",
+        "if (replica == nullptr) replica = FindO",
+        "if (false) replica = FindO",
     ),
     Bug(
         "room: a quota evicts on one node while another has replicas that yield",
@@ -391,8 +439,8 @@ BUGS = [
     Bug(
         "room: what yields is taken for unread",
         "src/node/store_quota.cc",
-        "disk_ && InPolicy(replica) && disk_->tier().Open(replica)",
-        "false",
+        "if (InPolicy(replica)) disk_->tier().NoteUse",
+        "if (false) disk_->tier().NoteUse",
     ),
     Bug(
         "room: a save for a copy overwrites",
@@ -816,8 +864,8 @@ BUGS = [
     Bug(
         "eviction: a new object goes before an idle one that was passed over during its read",
         "src/storage/eviction/recency_policy.cc",
-        "if (!search.in_place_of_oldest) coldest =",
-        "if (false) coldest =",
+        "if (search.in_place_of_oldest || search.now",
+        "if (true || search.now",
     ),
     Bug(
         "eviction: an object counts as being read long after its last read",

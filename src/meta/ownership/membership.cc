@@ -331,8 +331,9 @@ bool Membership::OwnsShards(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.shards(), [&](const auto& shard) { return shard.owner() == id_; });
 }
 
-void Membership::NoteDomain(const std::string& domain) {
-  if (domains_.size() < kMaxReplicas) domains_.insert(domain);
+void Membership::NoteNode(const wire::NodeHeartbeat& heartbeat) {
+  has_had_disks_ |= heartbeat.has_disks();
+  if (domains_.size() < kMaxReplicas) domains_.insert(heartbeat.domain());
 }
 
 void Membership::Adopt(wire::PoolMap map) {

@@ -92,7 +92,8 @@ class Membership {
       "no node has come to the key's meta server: start one, or check that server's --ledger";
 
   // Of a node that has been heard from.
-  void NoteDomain(const std::string& domain);
+  void NoteNode(const wire::NodeHeartbeat& heartbeat);
+  bool has_had_disks() const { return has_had_disks_; }
 
   // For when the ledger shows in some other way that this server has been expelled.
   void StartOver();
@@ -193,6 +194,7 @@ class Membership {
   uint64_t revision_ = 0;
   std::map<uint64_t, Watch> watches_;
   std::set<std::string> domains_;
+  bool has_had_disks_ = false;
 
   bool polling_ = false;
   bool poll_again_ = false;

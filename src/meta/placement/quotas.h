@@ -48,6 +48,8 @@ class Quotas {
   };
   struct Account {
     uint64_t quota = 0;
+    uint64_t lowered = 0;        // As in a QuotaWatch,
+    Time lowered_at = kLongAgo;  // and when.
     std::map<NodeId, Holder> holders;
     std::set<std::pair<Time, NodeId>> by_victim;
     // Sums over the holders that are not awaited.
@@ -73,8 +75,9 @@ class Quotas {
   io::Loop& loop_;
   Membership& membership_;
   Roster& roster_;
-  std::map<uint64_t, Account> accounts_;  // By mark.
-  uint64_t last_census_ = 0;              // Of any account.
+  std::map<uint64_t, Account> accounts_;          // By mark.
+  std::optional<wire::PoolMap::Settings> known_;  // As of the last map, unless that was being restored.
+  uint64_t last_census_ = 0;                      // Of any account.
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
 };
 

@@ -210,8 +210,6 @@ RepairQueue::Outcome Reconciler::TryRepair(Entry& entry) {
 void Reconciler::OrderRepair(Entry& entry, NodeId target) {
   wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry);
   order.set_size(entry.size);
-  order.set_pool_has_disks(std::ranges::any_of(
-      services_.roster.nodes(), [](const NodeInfo& node) { return node.heartbeat.has_disks(); }));
   // A draining node is the last resort, or its link would carry the whole drain.
   for (bool draining : {false, true}) {
     for (const NodeInfo* holder : catalog_.Holders(entry)) {

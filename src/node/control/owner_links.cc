@@ -604,7 +604,6 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             .digest = order.digest(),
                             .replica_set = replica_set,
                             .origin = origin,
-                            .pool_has_disks = order.pool_has_disks(),
                             .sources = {order.sources().begin(), order.sources().end()},
                             .done = [this, &link, id](wire::Answer outcome) {
                               traffic_.repairs += outcome == wire::OK ? 1 : 0;

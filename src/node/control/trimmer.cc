@@ -12,16 +12,20 @@ constexpr Duration kBetweenTurns = 200us;
 }  // namespace
 
 void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat) {
+  if (heartbeat.pool_has_disks()) store_.NoteDisksInPool();
   // They come in the order of their marks.
   std::erase_if(watches_, [&](const auto& watch) {
-    return watch.second.server == server &&
-           !std::ranges::binary_search(heartbeat.quotas(), watch.first, {},
-                                       &wire::MetaHeartbeat::QuotaWatch::mark);
+    const bool lifted =
+        watch.second.server == server && !std::ranges::binary_search(heartbeat.quotas(), watch.first, {},
+                                                                     &wire::MetaHeartbeat::QuotaWatch::mark);
+    if (lifted) store_.ForgetQuota(watch.first);
+    return lifted;
   });
   for (const wire::MetaHeartbeat::QuotaWatch& quota : heartbeat.quotas()) {
     Watch& watch = watches_[quota.mark()];
     watch.server = server;
     watch.step = quota.step();
+    store_.NoteQuota(quota.mark(), quota.bytes(), quota.lowered());
     Report(quota.mark());
   }
 }

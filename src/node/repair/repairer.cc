@@ -137,8 +137,7 @@ void Repairer::OnEnd(transfer::Download::Ending ending) {
   age.unused_for += connections_.loop().Now() - copy_->found;
   if (ending != transfer::Download::Ending::kComplete) return Finish(wire::UNAVAILABLE);
   const bool published = store_.Seal(job.version, *copy_->object, copy_->manifest) &&
-                         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin,
-                                        Store::OfCopy{age, job.pool_has_disks});
+                         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin, age);
   Finish(published ? wire::OK : wire::MISS);
 }
 

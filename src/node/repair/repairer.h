@@ -21,7 +21,6 @@ class Repairer final : transfer::Download::Observer {
     std::string digest;
     ReplicaSet replica_set;
     Origin origin = {};
-    bool pool_has_disks = false;
     std::vector<std::string> sources;
     // Is told OK; UNAVAILABLE if the sources could not be read; MISS if they lack it, or there is no room;
     // RETRY if it was cancelled; or BUSY if it, or a copy before it, has waited for kRepairPatience.

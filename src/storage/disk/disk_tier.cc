@@ -109,11 +109,20 @@ void DiskTier::Admit(Replica& replica, Saving saving) {
   if (!entry.copy || entry.saved()) entry.saving = saving;
   replica.outgoing = true;
   entry.displaced = false;
-  if (replica.charge != Charge::kWaived) outgoing_.Add(replica);
+  NoteCharge(replica);
   // It has been used since it was saved, and deserves more time than that copy has left.
-  if (entry.saved() && IsWithin(*entry.copy, replica.size)) DropCopy(entry);  // It is too late to move it.
+  if (saving == Saving::kForPut && IsTooLateToMove(replica)) DropCopy(entry);
   NoteUse(replica);
   entry.copy ? Requeue(entry, entry.saved() ? saved_ : saving_) : Await(entry);
+}
+
+bool DiskTier::IsTooLateToMove(const Replica& replica) const {
+  const DiskPin copy = Open(replica);
+  return copy && IsWithin(*copy, replica.size);
+}
+
+void DiskTier::NoteCharge(Replica& replica) {
+  replica.charge == Charge::kWaived ? outgoing_.Remove(replica) : outgoing_.Add(replica);
 }
 
 bool DiskTier::StopAwaitingRoom() {
@@ -148,11 +157,23 @@ DiskPin DiskTier::Open(const Replica& replica) const {
   return found != entries_.end() && found->second.saved() ? found->second.copy : nullptr;
 }
 
+void DiskTier::CountShare(OnDrive& drive, Entry& entry, bool saved) const {
+  const Replica& replica = *entry.replica;
+  const uint64_t entitlement = replica.size / std::max<uint64_t>(capacity() / heap_limit_, 1);
+  const auto excess = static_cast<int64_t>(HeapBytesOf(replica, *entry.copy) - entitlement);
+  Share& share = drive.shares[replica.mark()];
+  drive.by_excess.erase({share.excess, replica.mark()});
+  saved ? share.entries.push_back(entry) : entry.in_share.unlink();
+  if (share.entries.empty()) return void(drive.shares.erase(replica.mark()));
+  drive.by_excess.emplace(share.excess += saved ? excess : -excess, replica.mark());
+}
+
 void DiskTier::DropCopy(Entry& entry) {
   if (entry.saved()) {
     entry.on_drive.unlink();
     OnDrive& drive = DriveOf(entry.copy->log);
     --drive.count;
+    CountShare(drive, entry, false);
     drive.live.Remove(entry.copy->id);
     drive.used_ids.Remove(entry.copy->id);
     drive.used.erase({entry.copy->fragments.front().sequence, entry.copy->version});
@@ -227,6 +248,7 @@ void DiskTier::Saved(Replica& replica) {
   heap_being_saved_ -= std::exchange(entry.heap_reserved, 0);
   drive.entries.push_back(entry);
   ++drive.count;
+  CountShare(drive, entry, true);
   drive.live.Add(entry.copy->id);
   ++copies_;
   bytes_ += replica.size;
@@ -328,15 +350,19 @@ Replica* DiskTier::NextToLeave(Among among, absl::FunctionRef<bool(const Replica
   if (among == Among::kSaved) return saved;
   Replica* declined = first_in(declined_.entries);
   if (declined != nullptr && (saved == nullptr || declined->last_used < saved->last_used)) return declined;
-  if (saved != nullptr) return saved;
+  if (saved != nullptr || among == Among::kSavedOrDeclined) return saved;
   Replica* waiting = first_in(awaiting_room_.entries);
   return waiting != nullptr ? waiting : first_in(std::views::reverse(waiting_.entries));
 }
 
 Replica* DiskTier::OldestOn(const DiskLog* log) const {
-  const OnDrive& drive = *std::ranges::max_element(
-      drives_, {}, [&](const OnDrive& each) { return std::pair(each.log.get() == log, each.count); });
+  const OnDrive& drive = *std::ranges::find(drives_, log, [](const OnDrive& each) { return each.log.get(); });
   return drive.entries.empty() ? nullptr : drive.entries.front().replica;
+}
+
+Replica& DiskTier::NextToLoseItsRecord() const {
+  const OnDrive& drive = *std::ranges::max_element(drives_, {}, &OnDrive::count);
+  return *drive.shares.at(drive.by_excess.rbegin()->second).entries.front().replica;
 }
 
 }  // namespace rangewell::storage

@@ -44,6 +44,7 @@ class DiskTier {
 
   // The replica is in memory, and becomes outgoing.
   void Admit(Replica& replica, Saving saving);
+  void NoteCharge(Replica& replica);  // Of one that is outgoing.
   // The first that awaits room is now to be saved for a put. False if there is none.
   bool StopAwaitingRoom();
   bool IsSavingForCopy(const Version& version) const;
@@ -69,6 +70,7 @@ class DiskTier {
   // A copy that has been used since it was written is moved to the head of its log, just before saves reach
   // it.
   void NoteUse(const Replica& replica);
+  bool IsTooLateToMove(const Replica& replica) const;  // False if it has no copy.
   Replica* NextToMove(const DiskLog& log,
                       const Replica* next_to_save);  // That may be null. It gives each once.
   DiskLog::Job BeginMoving(const Replica& replica);
@@ -79,11 +81,14 @@ class DiskTier {
   const LiveSet& UsedOn(const DiskLog& log);  // Those of them that NoteUse has been told of.
 
   // The outgoing replica whose memory should be taken next, or null.
-  enum class Among { kSaved, kAllButSaving, kSaving };
+  enum class Among { kSaved, kSavedOrDeclined, kAllButSaving, kSaving };
   Replica* NextToLeave(Among among, absl::FunctionRef<bool(const Replica&)> must_stay) const;
   Replica* OldestOutgoing(uint64_t mark, absl::FunctionRef<bool(const Replica&)> must_stay) const;
-  // The replica whose copy will be overwritten first, on that drive or on the one that has most.
+  // The replica whose copy will be overwritten first on that drive, or null.
   Replica* OldestOn(const DiskLog* log) const;
+  // For when the heap is full, so there must be a copy. On the drive that has most, it is the oldest of the
+  // namespace whose records are furthest over what its bytes there entitle it to.
+  Replica& NextToLoseItsRecord() const;
   // Whether the copy lies in the oldest 1/`one_in` of a full drive.
   static bool IsNearItsEnd(const DiskCopy& copy, uint64_t one_in);
   // A drive is not sound while it fails reads, or for a while after damage or a failed write. What it has may
@@ -119,7 +124,8 @@ class DiskTier {
     Hook in_queue;             // While it is outgoing,
     Queue* queue = nullptr;    // and in which.
     size_t heap_reserved = 0;  // While it is being saved.
-    Hook on_drive;             // Once it has been saved.
+    Hook on_drive;             // Once it has been saved,
+    Hook in_share;             // as is this.
 
     bool saved() const { return on_drive.is_linked(); }
   };
@@ -130,10 +136,16 @@ class DiskTier {
     ListBy<&Entry::in_queue> entries;
     Amount amount;
   };
+  struct Share {
+    ListBy<&Entry::in_share> entries;  // The oldest first.
+    int64_t excess = 0;
+  };
   struct OnDrive {
     std::unique_ptr<DiskLog> log;
     ListBy<& Entry::on_drive> entries = {};  // The oldest first.
     size_t count = 0;
+    std::map<uint64_t, Share> shares = {};  // By mark.
+    std::set<std::pair<int64_t, uint64_t>> by_excess = {};
     LiveSet live = {};
     LiveSet used_ids = {};
     std::set<std::pair<uint64_t, Version>> used = {};  // With their first segments.
@@ -149,6 +161,7 @@ class DiskTier {
   void Unqueue(Entry& entry);
   void Await(Entry& entry);
   void Requeue(Entry& entry, Queue& queue);
+  void CountShare(OnDrive& drive, Entry& entry, bool saved) const;
   void DropCopy(Entry& entry);
   void EraseIfIdle(Entry& entry);
 

@@ -1,7 +1,9 @@
 #include "storage/disk/drive.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <mutex>
 #include <utility>
@@ -41,6 +43,15 @@ class HugeBuffers {
     return true;
   }
 
+  size_t ResidentBytes() {
+    if (std::lock_guard lock(mutex_); used_ == 0) return 0;
+    const auto page = static_cast<size_t>(getpagesize());
+    std::vector<unsigned char> pages(kBytes / page);
+    if (mincore(memory_, kBytes, pages.data()) != 0) return 0;
+    return page *
+           static_cast<size_t>(std::ranges::count_if(pages, [](unsigned each) { return (each & 1U) != 0; }));
+  }
+
  private:
   static constexpr size_t kBytes = 128 * kMiB;  // Only what has been needed at once is ever touched.
 
@@ -63,6 +74,8 @@ BlockBuffer::BlockBuffer(size_t blocks) : size_(blocks * kBlockBytes) {
   if (!data_) data_.reset(static_cast<std::byte*>(std::aligned_alloc(kBlockBytes, size_)));
   RW_CHECK(data_ != nullptr);
 }
+
+size_t BlockBuffer::PooledBytes() { return HugeBuffers::Get().ResidentBytes(); }
 
 void BlockBuffer::Free::operator()(std::byte* data) const {
   if (!HugeBuffers::Get().Return(data)) std::free(data);

@@ -23,6 +23,8 @@ class BlockBuffer {
   explicit BlockBuffer(size_t blocks);
 
   Buffer bytes() const { return {data_.get(), size_}; }
+  // The resident memory of those that are kept for reuse, whether or not they are in use now.
+  static size_t PooledBytes();
 
  private:
   struct Free {

@@ -1,5 +1,9 @@
 #include "storage/eviction/fair_share.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
 namespace rangewell::storage {
 namespace {
 
@@ -11,17 +15,35 @@ constexpr Duration kTrustAllBeingReadFor = 100ms;
 
 }  // namespace
 
-EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespaces,
-                                    EvictionPolicy::Search search) {
+EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespaces, const MemoryTier& memory,
+                                    const Replica* arriving, EvictionPolicy::Search search) {
   const EvictionPolicy::Choice oldest = policy.ChooseVictim(search);
   if (oldest.replica == nullptr) return oldest;
   const Time now = search.now;
   const Duration unused = now - oldest.replica->last_used;
-  const uint64_t own = namespaces.At(oldest.replica->mark()).footprint;
-  search.in_place_of_oldest = true;
+  const auto filling = [&](uint64_t mark) -> size_t {
+    const auto found = memory.filling().find(mark);
+    if (found == memory.filling().end()) return 0;
+    const bool its_own = arriving != nullptr && !arriving->published() && arriving->mark() == mark;
+    return found->second - (its_own ? arriving->pages : 0);
+  };
+  const auto size_of = [&](uint64_t mark) { return namespaces.FootprintWith(mark, filling(mark)); };
+  const uint64_t own = size_of(oldest.replica->mark());
+  absl::InlinedVector<std::pair<uint64_t, uint64_t>, 2 * kMaxNamespacesTried> by_size;
+  for (const uint64_t mark : memory.filling() | std::views::keys) by_size.emplace_back(size_of(mark), mark);
   for (const uint64_t mark : namespaces.LargestFirst() | std::views::take(kMaxNamespacesTried)) {
+    if (!memory.filling().contains(mark)) by_size.emplace_back(size_of(mark), mark);
+  }
+  std::ranges::sort(by_size, std::greater());
+
+  bool puts_give_way = false;
+  search.in_place_of_oldest = true;
+  for (const auto& [size, mark] : by_size | std::views::take(kMaxNamespacesTried)) {
+    if (size <= own) break;
+    const uint64_t evictable = namespaces.FootprintWith(mark, 0);
+    puts_give_way |= size - evictable > own;
+    if (evictable == 0) continue;
     Namespaces::Entry& larger = namespaces.At(mark);
-    if (larger.footprint <= own) break;
     if (now < larger.all_being_read_until) continue;
     search.mark = mark;
     const EvictionPolicy::Choice instead = policy.ChooseVictim(search);
@@ -31,11 +53,10 @@ EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespac
       larger.all_being_read_until = now + kTrustAllBeingReadFor;
       continue;
     }
-    const double advantage =
-        std::min(kMaxAdvantage, static_cast<double>(larger.footprint) / static_cast<double>(own));
+    const double advantage = std::min(kMaxAdvantage, static_cast<double>(size) / static_cast<double>(own));
     return unused < kInUseFor || unused < advantage * (now - instead.replica->last_used) ? instead : oldest;
   }
-  return oldest;
+  return puts_give_way && unused < kInUseFor ? EvictionPolicy::Choice() : oldest;
 }
 
 }  // namespace rangewell::storage

@@ -3,15 +3,20 @@
 // A replica need not go while a larger namespace can give way instead, if it has been used in the last 30 s.
 // After that, a namespace that is n times smaller keeps an unused replica n times as long, up to 8 times. So
 // an idle one loses all its memory in the end, and nothing is ever set aside.
+//
+// What a namespace's puts under way have taken counts as its own. If it has nothing else to give, no replica
+// is chosen, and some of those puts are refused or preempted instead.
 #pragma once
 
 #include "storage/eviction/policy.h"
 #include "storage/index/namespaces.h"
+#include "storage/memory/memory_tier.h"
 
 namespace rangewell::storage {
 
-// As EvictionPolicy::ChooseVictim among all namespaces, and exactly that while there is only one.
-EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespaces,
-                                    EvictionPolicy::Search search);
+// As EvictionPolicy::ChooseVictim among all namespaces, and exactly that while there is only one. The pages
+// of `arriving`, which may be null, are not held against it, so that an object of any size can be put.
+EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespaces, const MemoryTier& memory,
+                                    const Replica* arriving, EvictionPolicy::Search search);
 
 }  // namespace rangewell::storage

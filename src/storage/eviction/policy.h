@@ -15,6 +15,7 @@
 #include <memory>
 #include <optional>
 
+#include "storage/disk/drive.h"
 #include "storage/index/replica.h"
 
 namespace rangewell::storage {
@@ -22,11 +23,25 @@ namespace rangewell::storage {
 // Every call is made under the lock that reads need, so none may pass over all the replicas.
 class EvictionPolicy {
  public:
+  enum class Kind { kAny, kNotWaived, kSavable };
+  static constexpr size_t kKinds = 3;
+  static bool Is(const Replica& replica, Kind kind) {
+    if (kind == Kind::kNotWaived) return replica.charge != Charge::kWaived;
+    // A drive may still decline it, by the exact size of its manifest.
+    return kind == Kind::kAny ||
+           (replica.size >= kBlockBytes && replica.overhead <= replica.size / 7 + kBlockBytes);
+  }
+
   struct Search {
     absl::FunctionRef<bool(const Replica&)> must_stay;
     Time now;
     std::optional<uint64_t> mark = {};  // Only that namespace's replicas will do. It may have none.
+    Kind kind = Kind::kAny;             // The same, for ChooseVictim.
     bool in_place_of_oldest = false;    // That namespace gives way, and others' replicas before its own stay.
+
+    bool Wants(const Replica& replica) const {
+      return (!mark || replica.mark() == mark) && Is(replica, kind);
+    }
   };
   struct Choice {
     Replica* replica = nullptr;
@@ -44,6 +59,8 @@ class EvictionPolicy {
   virtual void Touch(Replica& replica, Time now) = 0;
   // Whether another node keeps the object, so that giving this replica up would cost no hit.
   virtual void SetSpare(Replica& replica, bool spare) = 0;
+  // It may have become of a kind that earlier searches did not find it to be.
+  virtual void NoteKind(Replica& /*replica*/) {}
 
   // A spare that should go before any other replica. The caller then makes it no spare.
   virtual Choice ChooseSpare(const Search& search) = 0;

@@ -109,8 +109,13 @@ void RecencyPolicy::SetSpare(Replica& replica, bool spare) {
 void RecencyPolicy::Insert(Entry& entry, Place place) {
   entry.place = place;
   all_.empty() || all_.rbegin()->place <= place ? all_.push_back(entry) : void(all_.insert(entry));
-  Place& first = groups_.at(entry.replica().mark()).first;
-  first = std::min(first, place);
+  NoteKind(entry.replica());
+}
+
+void RecencyPolicy::NoteKind(Replica& replica) {
+  for (Group* group : {&groups_.at(replica.mark()), &whole_}) {
+    for (Place& first : group->first) first = std::min(first, replica.policy_state<Entry>().place);
+  }
 }
 
 void RecencyPolicy::Move(Entry& entry, Place place) {
@@ -189,11 +194,11 @@ EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
 // Replicas that were passed over during their reads lie behind those that were put meanwhile.
 Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, const Search& search) {
   Replica* oldest = &idle.replica();
-  if (search.now - oldest->last_used >= kJustUsed) return *oldest;
+  if (search.in_place_of_oldest || search.now - oldest->last_used >= kJustUsed) return *oldest;
   auto next = all_.iterator_to(idle);
   for (int steps = 0; steps < kLookAhead && next != all_.end(); ++steps) {
     Replica& replica = next++->replica();
-    if ((search.mark && replica.mark() != search.mark) || search.must_stay(replica)) continue;
+    if (!search.Wants(replica) || search.must_stay(replica)) continue;
     if (replica.followers > idle.replica().followers) continue;  // It has its lead for a reason.
     if (replica.last_used < oldest->last_used && !replica.BeingRead(search.now)) oldest = &replica;
   }
@@ -203,29 +208,31 @@ Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, const Search& search) {
 EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
   if (search.mark && !groups_.contains(*search.mark)) return {};
   Group* group = search.mark ? &groups_.at(*search.mark) : nullptr;
-  const Place began = group != nullptr ? group->first : Place();
+  const bool among_all = group == nullptr && search.kind == Kind::kAny;
+  Place& first = (group != nullptr ? *group : whole_).first.at(static_cast<size_t>(search.kind));
+  const Place began = first;
   Choice coldest;  // Readers must not be able to keep writers out, so it goes if all are being read.
   double fewest_reads = INFINITY;
   std::vector<Entry*> passed_over;
   int steps = 0;
   for (auto next = all_.lower_bound(began); next != all_.end(); ++next, ++steps) {
     Replica& replica = next->replica();
-    if (group != nullptr && passed_over.empty()) {
-      group->first = next->place;
-      if (steps >= kMaxStepsPerCall && group->first != began) return {.unfinished = true};
+    if (!among_all && passed_over.empty()) {
+      first = next->place;
+      if (steps >= kMaxStepsPerCall && first != began) return {.unfinished = true};
     }
-    if (group != nullptr && replica.mark() != search.mark) continue;
+    if (!search.Wants(replica)) continue;
     const double reads = search.must_stay(replica) ? INFINITY : RecentReads(replica, search.now);
     const bool idle = reads < INFINITY && !replica.BeingRead(search.now);
     if (idle || reads < fewest_reads) coldest = {&replica}, fewest_reads = reads;
     if (idle) {
-      if (!search.in_place_of_oldest) coldest = {&OlderInPlaceOf(*next, search)};
+      coldest = {&OlderInPlaceOf(*next, search)};
       break;
     }
     passed_over.push_back(&*next);
     if (group != nullptr && passed_over.size() == group->entries) break;
   }
-  if (group == nullptr) giving_way_at_ = 0;
+  if (among_all) giving_way_at_ = 0;
   if (search.in_place_of_oldest && coldest.replica != nullptr)
     giving_way_at_ = coldest.replica->policy_state<Entry>().place.rank;
   for (Entry* entry : passed_over) Requeue(*entry, search.now);

@@ -11,6 +11,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <boost/intrusive/set.hpp>
 #include <deque>
 
@@ -36,6 +37,7 @@ class RecencyPolicy final : public EvictionPolicy {
   void Read(Replica& replica, Time now) override;
   void Touch(Replica& replica, Time now) override;
   void SetSpare(Replica& replica, bool spare) override;
+  void NoteKind(Replica& replica) override;
   Choice ChooseSpare(const Search& search) override;
   Choice ChooseVictim(const Search& search) override;
   size_t PagesOfOldSpares() override;
@@ -68,7 +70,7 @@ class RecencyPolicy final : public EvictionPolicy {
   // None of a namespace's entries lies before these, so a search passes over each of the others only once.
   struct Group {
     size_t entries = 0;
-    Place first = {.young_since = UINT64_MAX};
+    std::array<Place, kKinds> first = {{{UINT64_MAX}, {UINT64_MAX}, {UINT64_MAX}}};  // Of each kind.
     SparePlace first_spare = {UINT64_MAX, kLongAgo};
   };
 
@@ -91,6 +93,7 @@ class RecencyPolicy final : public EvictionPolicy {
   Order<&Entry::among_all, KeyOf<Place, &Entry::place>> all_;
   Order<&Entry::among_spares, KeyOf<SparePlace, &Entry::spare_place>> spares_;
   absl::btree_map<uint64_t, Group> groups_;           // By the mark of the namespace.
+  Group whole_;                                       // Only its `first` is kept.
   std::deque<std::pair<Time, uint64_t>> written_by_;  // Samples of `written_`.
   // What the spares that were last used before a certain time come to.
   uint64_t counted_before_ = 0;

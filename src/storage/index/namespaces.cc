@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace rangewell::storage {
+namespace {
+
+constexpr uint64_t kNotOrderedUpTo = 4096;  // Their places would take too much heap.
+constexpr size_t kLargestListed = 32;
+
+}  // namespace
 
 Namespaces::Entry& Namespaces::FindOrAdd(std::string_view key, uint64_t mark) {
   const auto [found, added] = entries_.try_emplace(mark);
@@ -37,6 +43,8 @@ void Namespaces::SetEvictable(const Replica& replica, bool evictable) {
 }
 
 void Namespaces::SetInMemory(const Replica& replica, bool in_memory) {
+  if (const std::tuple place(replica.mark(), replica.size, replica.version); replica.size > kNotOrderedUpTo)
+    in_memory ? void(by_size_.insert(place)) : void(by_size_.erase(place));
   if (const auto watch = watches_.find(replica.mark()); !in_memory && watch != watches_.end())
     watch->second.gone += replica.size;
   if (Counts(replica.replica_set, replica.charge))
@@ -55,9 +63,22 @@ bool Namespaces::Counts(const ReplicaSet& replica_set, Charge charge) const {
 }
 
 // Another node is about to count what has become surplus here.
-void Namespaces::ChangeReplicaSet(const Replica& replica, const ReplicaSet& next) {
-  if (const bool counts = Counts(next, replica.charge); counts != Counts(replica.replica_set, replica.charge))
-    AddCountedBytes(replica.mark(), counts ? replica.size : -replica.size, /*urgent=*/!counts);
+bool Namespaces::ChangeReplicaSet(const Replica& replica, const ReplicaSet& next) {
+  const bool counts = Counts(next, replica.charge);
+  if (counts == Counts(replica.replica_set, replica.charge)) return false;
+  AddCountedBytes(replica.mark(), counts ? replica.size : -replica.size, /*urgent=*/!counts);
+  return counts;
+}
+
+std::vector<Version> Namespaces::LargestInMemory(uint64_t mark, uint64_t above) const {
+  std::vector<Version> largest;
+  auto next = by_size_.lower_bound(std::tuple(mark, UINT64_MAX, Version()));
+  while (next != by_size_.begin() && largest.size() < kLargestListed) {
+    const auto& [its_mark, size, version] = *--next;
+    if (its_mark != mark || size <= above) break;
+    largest.push_back(version);
+  }
+  return largest;
 }
 
 void Namespaces::AddCountedBytes(uint64_t mark, uint64_t change, bool urgent) {
@@ -75,6 +96,11 @@ void Namespaces::AddCountedBytes(uint64_t mark, uint64_t change, bool urgent) {
 void Namespaces::CountHits(std::string_view key, const Version& version, uint32_t hits) {
   if (entries_.size() < kMaxListed || entries_.contains(MarkOf(version)))
     FindOrAdd(key, MarkOf(version)).figures.hits += hits;
+}
+
+uint64_t Namespaces::FootprintWith(uint64_t mark, size_t pages) const {
+  const auto found = entries_.find(mark);
+  return (found != entries_.end() ? found->second.footprint : 0) + pages * page_size_;
 }
 
 uint64_t Namespaces::CountedBytes(uint64_t mark) const {

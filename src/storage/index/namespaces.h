@@ -38,14 +38,17 @@ class Namespaces {
   void SetEvictable(const Replica& replica, bool evictable);
   // A quota counts what is in memory, even if that is on its way to a drive.
   void SetInMemory(const Replica& replica, bool in_memory);
-  // Before a replica in memory is given another set.
-  void ChangeReplicaSet(const Replica& replica, const ReplicaSet& next);
+  // Before a replica in memory is given another set. Says whether it thereby begins to count.
+  bool ChangeReplicaSet(const Replica& replica, const ReplicaSet& next);
   void SetCharge(Replica& replica, Charge charge);  // For one in memory.
   void CountHits(std::string_view key, const Version& version, uint32_t hits);
   void CountEviction(const Replica& replica) { ++At(replica.mark()).figures.evictions; }
 
   Entry& At(uint64_t mark) { return entries_.at(mark); }
+  uint64_t FootprintWith(uint64_t mark, size_t pages) const;
   uint64_t CountedBytes(uint64_t mark) const;  // Those that are in memory, and neither surplus nor waived.
+  // A few of the largest above that size. Those of up to 4 KiB are left out.
+  std::vector<Version> LargestInMemory(uint64_t mark, uint64_t above) const;
   auto LargestFirst() const { return by_footprint_ | std::views::reverse | std::views::values; }
   std::vector<NamespaceStatus> List() const;
 
@@ -73,6 +76,7 @@ class Namespaces {
   Incarnation incarnation_ = 0;
   absl::btree_map<uint64_t, Entry> entries_;
   absl::btree_set<std::pair<uint64_t, uint64_t>> by_footprint_;
+  absl::btree_set<std::tuple<uint64_t, uint64_t, Version>> by_size_;  // With the mark first.
   absl::btree_map<uint64_t, Watch> watches_;
 };
 

@@ -20,8 +20,15 @@ MemoryTier::Unpacked* MemoryTier::UnpackedOf(const Replica& replica) {
                                                               : nullptr;
 }
 
+void MemoryTier::CountFilling(const Replica& replica, size_t change) {
+  if (change == 0) return;
+  const size_t pages = filling_[replica.mark()] += change;
+  if (pages == 0) filling_.erase(replica.mark());
+}
+
 void MemoryTier::Admit(Replica& replica, Pin object) {
   replica.pages = static_cast<uint32_t>(object->page_count());
+  CountFilling(replica, replica.pages);
   Occupy(replica, object->runs());
   auto* copy = new Unpacked(replica, std::move(object));
   replica.memory = copy;
@@ -31,11 +38,13 @@ void MemoryTier::Admit(Replica& replica, Pin object) {
 void MemoryTier::AddPages(Replica& replica, std::span<const PageRun> runs) {
   StoredObject& object = *ObjectOf(replica);
   object.AddPages(runs);
+  CountFilling(replica, object.page_count() - replica.pages);
   replica.pages = static_cast<uint32_t>(object.page_count());
   Occupy(replica, runs);
 }
 
 size_t MemoryTier::Settle(Replica& replica) {
+  CountFilling(replica, -size_t{replica.pages});
   Unpacked& copy = *UnpackedOf(replica);
   const StoredObject& object = *copy.object;
   const size_t heap =
@@ -79,6 +88,7 @@ bool MemoryTier::Unwatch(Unpacked& copy) {
 }
 
 Pin MemoryTier::Erase(Replica& replica) {
+  if (!replica.published()) CountFilling(replica, -size_t{replica.pages});
   Pin object;
   if (Unpacked* copy = UnpackedOf(replica)) {
     object = std::move(copy->object);

@@ -4,6 +4,8 @@
 // exists. The tier keeps a list of the few replicas that may be pinned, so nothing here passes over the rest.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <boost/intrusive/list.hpp>
 #include <deque>
 #include <vector>
@@ -38,6 +40,8 @@ class MemoryTier {
 
   // The replicas whose pages eviction would not free: those that are pinned or unpublished.
   std::vector<Replica*> Held() const;
+  // The pages that unpublished replicas have so far, by the marks of their namespaces.
+  const absl::btree_map<uint64_t, size_t>& filling() const { return filling_; }
 
   struct Lingering {
     Version version;
@@ -85,6 +89,7 @@ class MemoryTier {
 
   static Unpacked* UnpackedOf(const Replica& replica);
   Unpacked& Unpack(Replica& replica);
+  void CountFilling(const Replica& replica, size_t change);
   void Watch(Unpacked& copy);
   bool Unwatch(Unpacked& copy);
   void Linger(const Version& version, const Pin& object, size_t overhead);
@@ -94,6 +99,7 @@ class MemoryTier {
   const std::shared_ptr<Arena> arena_;
   // Every replica that is pinned or unpublished is among these.
   boost::intrusive::list<Unpacked, boost::intrusive::constant_time_size<false>> watched_;
+  absl::btree_map<uint64_t, size_t> filling_;
   std::vector<Occupants> slabs_;
   std::deque<Lingering> lingering_;
   size_t lingering_overhead_ = 0;

@@ -26,6 +26,17 @@ class NamespacesTest : public testing::Test {
     return versions;
   }
 
+  // A put that has all its bytes, and no commit yet. Null if it was refused.
+  Pin Fill(const std::string& name_space, uint64_t size) {
+    const std::string key = fmt::format("{}/{}", name_space, ++puts_);
+    const Version version = NewVersion(key, {0, puts_});
+    Pin object = store_.Begin(key, version, size);
+    for (uint64_t bytes = kSize; object && bytes <= size; bytes += kSize) {
+      if (!store_.Grow(version, *object, bytes)) store_.Withdraw(version, std::exchange(object, nullptr));
+    }
+    return object;
+  }
+
   int Read(const std::vector<Version>& versions) {
     return static_cast<int>(std::ranges::count_if(
         versions, [&](const Version& version) { return store_.Use(version) != nullptr; }));
@@ -89,6 +100,25 @@ TEST_F(NamespacesTest, AFloodTakesNothingThatALargerNamespaceIsReadingAllTheTime
   EXPECT_EQ(Of("small").replicas, 5U);
 }
 
+TEST_F(NamespacesTest, PutsUnderWayCountAsTheirNamespacesAndTakeNothingThatASmallerOneUses) {
+  const std::vector<Version> used = Put("small", 40);
+  std::vector<Pin> flood;
+  while (const Pin object = Fill("flood", 16 * kSize)) flood.push_back(object);
+  EXPECT_EQ(flood.size(), 13U);
+  EXPECT_EQ(Read(used), 40);
+
+  // Nor do they keep its puts out, or make those evict its own.
+  EXPECT_FALSE(Fill("small", 16 * kSize));
+  std::erase_if(flood, [](const Pin& object) { return object->preemptions() > 0; });
+  Put("small", 16);
+  EXPECT_EQ(Read(used), 40);
+}
+
+TEST_F(NamespacesTest, ALonePutOfMostOfTheNodeIsStillTaken) {
+  Put("small", 100);
+  EXPECT_TRUE(Fill("large", 200 * kSize));
+}
+
 TEST_F(NamespacesTest, ATrimEvictsTheLeastRecentlyUsedAndNeverMoreThanItWasTold) {
   Put("other", 10);
   const std::vector<Version> read = Put("ours", 2), unread = Put("ours", 6), last = Put("ours", 2);
@@ -104,6 +134,23 @@ TEST_F(NamespacesTest, ATrimEvictsTheLeastRecentlyUsedAndNeverMoreThanItWasTold)
   EXPECT_EQ(alarms_, 0);
   Put("ours", 5);
   EXPECT_EQ(alarms_, 1);
+}
+
+TEST_F(NamespacesTest, AnObjectOverAQuotaThatHasJustBeenSetIsNotStored) {
+  const Manifest::Ptr manifest = Manifest::Make(kSize, std::vector<uint32_t>(Parts(kSize).count()), "");
+  const auto prepare = [&](uint8_t replicas) {
+    const Version version = NewVersion("ours/key", {0, ++puts_});
+    const Pin object = store_.Begin("ours/key", version, kSize);
+    EXPECT_TRUE(store_.Grow(version, *object, kSize) && store_.Seal(version, *object, manifest));
+    Origin origin;
+    origin.replicas = replicas;
+    return store_.Prepare("ours/key", version, manifest->Digest(), {}, origin);
+  };
+  store_.NoteQuota(MarkOfNamespace("ours"), kSize, /*lowered=*/1);
+  EXPECT_TRUE(prepare(1));
+  EXPECT_FALSE(prepare(2));
+  now_ += 5s;  // It may have been lifted since, and the key's owner knows best.
+  EXPECT_TRUE(prepare(2));
 }
 
 TEST_F(NamespacesTest, HitsCountThoughTheirReplicaGoesBeforeTheyAreReported) {

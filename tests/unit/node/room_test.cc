@@ -21,8 +21,8 @@ class RoomTest : public testing::Test {
     if (!drives_.empty()) store_->AddDrives({{drives_.begin(), drives_.end()}, 1e9}, /*log_id=*/1);
   }
 
-  static std::string KeyFor(uint64_t number) { return fmt::format("space/{}", number); }
-  static Version VersionFor(uint64_t number) { return NewVersion(KeyFor(number), {0, Scramble(number)}); }
+  std::string KeyFor(uint64_t number) const { return fmt::format("{}/{}", name_space_, number); }
+  Version VersionFor(uint64_t number) const { return NewVersion(KeyFor(number), {0, Scramble(number)}); }
 
   void RunDrives() {
     while (std::ranges::any_of(drives_, [](const auto& drive) { return !drive->pending.empty(); })) {
@@ -64,8 +64,8 @@ class RoomTest : public testing::Test {
   }
 
   bool WillKeep(uint64_t number) {
-    const Holding holding = store_->Find(VersionFor(number)).value_or(Holding());
-    return store_->WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)});
+    const std::optional<Holding> holding = store_->Find(VersionFor(number));
+    return holding && store_->WillKeep({holding->version, holding->key_hash ^ StableHash(holding->digest)});
   }
 
   // Object 0 is saved, and is then kept in memory by reads while its copy ages by so many puts.
@@ -81,6 +81,7 @@ class RoomTest : public testing::Test {
   uint64_t evictions() const { return store_->stats().evictions; }
 
   Time now_;
+  std::string name_space_ = "space";
   uint64_t size_ = kSize;
   std::string attributes_;
   uint64_t written_ = 0;
@@ -119,15 +120,27 @@ TEST_F(RoomTest, CopiesStopWhenTheAllowanceForTheDrivesRecordsIsFull) {
   EXPECT_EQ(evictions(), 0U);
 }
 
-// A known issue, whose wrong behaviour this records. The newer half of memory could be saved.
-TEST_F(RoomTest, CopiesWronglyStopIfNoDriveTakesTheOldestQuarterOfMemory) {
+TEST_F(RoomTest, TheNamespaceThatFillsThatAllowanceLosesOnlyItsOwn) {
+  Start(4 * kMiB, {384 * kMiB});
+  Put(100);
+  name_space_ = "flood";
+  size_ = 256 * kKiB;
+  attributes_.resize(31 * kKiB);
+  Put(1150);
+  EXPECT_GT(evictions(), 0U);
+  name_space_ = "space";
+  for (uint64_t number = 0; number < 100; ++number) ASSERT_TRUE(store_->Find(VersionFor(number))) << number;
+}
+
+TEST_F(RoomTest, CopiesGoOnThoughNoDriveTakesTheOldestQuarterOfMemory) {
   Start(4 * kMiB, {64 * kMiB});
   size_ = 3000;
   Put(700);
   size_ = kSize;
   Put(18);
-  EXPECT_EQ(Copy(), 0);
-  EXPECT_EQ(store_->stats().disk_bytes + evictions(), 0U);
+  Copy();
+  EXPECT_GT(store_->stats().disk_bytes, 50 * kMiB);
+  EXPECT_EQ(evictions(), 0U);
 }
 
 TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
@@ -136,6 +149,26 @@ TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
   while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
   for (int i = 0; i < 4; ++i) Write(Arrival::kPut);
   EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, APutAfterEverythingWasReadTakesWhatADriveHasAlready) {
+  Start(16 * kMiB, {64 * kMiB});
+  Put(200);
+  for (uint64_t number = 200; number-- > 0; now_ += 1ms) Read(number, 1);
+  now_ += 3s;
+  size_ = 4 * kSize;
+  Put(1);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, ReadsTakeNothingOffAFullDrive) {
+  Start(4 * kMiB, {16 * kMiB});
+  Put(300);
+  const uint64_t before = store_->stats().disk_replicas;
+  for (uint64_t number = 0; number < 300; ++number, now_ += 10s) Read(number, 3);
+  EXPECT_EQ(store_->stats().disk_replicas, before);
+  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, /*only_yielding=*/true)) RunDrives();
+  EXPECT_EQ(store_->stats().disk_replicas, before);
 }
 
 TEST_F(RoomTest, ObjectsThatFillTheAllowanceBeforeThePagesAreSavedToo) {

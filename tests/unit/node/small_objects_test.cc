@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "node/store.h"
+#include "storage/disk/drive.h"
 
 namespace rangewell::node {
 namespace {
@@ -32,7 +33,7 @@ class Loans : public testing::Test {
                {.on_loss = [] {},
                 .on_wanted = [](const Version&) {},
                 .now = [this] { return now_; },
-                .trim_heap = [this] { return heap_; }}};
+                .trim_heap = [this] { return heap_ + storage::BlockBuffer::PooledBytes(); }}};
 };
 
 TEST_F(Loans, SmallObjectsOutgrowTheAllowanceAndGiveTheMemoryBack) {
@@ -58,6 +59,17 @@ TEST_F(Loans, MemoryThatTheHeapKeepsIsNotGivenBack) {
   now_ += 10s;
   store_.Clear();
   Put(kMemory);
+}
+
+TEST_F(Loans, TheDrivesBuffersAreNotTakenForRecords) {
+  while (puts_ < kBeyondTheAllowance) Put(4000);
+  ASSERT_GT(arena_->lent_bytes(), 0U);
+  for (std::vector<storage::BlockBuffer> buffers; buffers.size() < 160;)
+    std::ranges::fill(buffers.emplace_back(storage::BlocksFor(512 * kKiB)).bytes(), std::byte{1});
+  ASSERT_GE(storage::BlockBuffer::PooledBytes(), 80 * kMiB);
+  now_ += 10s;
+  store_.Clear();
+  EXPECT_EQ(store_.room().free, kMemory);
 }
 
 TEST_F(Loans, AttributesBorrowNothing) {

@@ -46,9 +46,8 @@ class FifoPolicy final : public EvictionPolicy {
 
   // A policy for large nodes would remember how far it had got, and say `unfinished` now and then.
   static Choice FirstIn(const Queue& queue, const Search& search) {
-    const auto found = std::ranges::find_if(queue, [&](const Replica* replica) {
-      return search.mark.value_or(replica->mark()) == replica->mark() && !search.must_stay(*replica);
-    });
+    const auto found = std::ranges::find_if(
+        queue, [&](const Replica* replica) { return search.Wants(*replica) && !search.must_stay(*replica); });
     return {found != queue.end() ? *found : nullptr};
   }
 

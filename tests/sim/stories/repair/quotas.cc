@@ -100,6 +100,23 @@ class QuotaWithDisks : public Story {
     return bytes;
   }
 
+  Program& AddNode(size_t drives) {
+    Program& added = sim->AddNode();
+    sim->Kill(added);
+    added.refitted = true;
+    added.media.assign(drives, {});
+    for (Medium& medium : added.media) medium.one_write_fails_in = 0;
+    sim->Start(added);
+    sim->AwaitServing();
+    return added;
+  }
+
+  void Drain(Program& node) {
+    bool drained = false;
+    sim->Drain(1, node, 30s, [&](const Status& status) { drained = status.ok(); });
+    Until([&] { return drained; });
+  }
+
   void RestartWithMemory(Program& node) {
     sim->StopToRestart(node);
     sim->RunFor(2s);
@@ -155,6 +172,16 @@ TEST_P(Story, NoPutIsRefusedForAQuotaThatHasJustBeenLifted) {
     ASSERT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
     ASSERT_TRUE(Put(std::to_string(i)).ok());
   }
+}
+
+TEST_P(Story, NothingIsEvictedForAnObjectThatCanNeverFitItsQuota) {
+  Begin();
+  for (int i = 0; i < 3; ++i) EXPECT_CODE(Put(std::to_string(i)), kOk);
+  sim->Await(sim->Put(0, "large", 4 * kSize));
+  ASSERT_TRUE(SetQuota(*sim, 0, 6 * kSize).ok());
+  sim->RunFor(3s);
+  EXPECT_EQ(BytesHeld(*sim), 6 * kSize);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(Holders(std::to_string(i)).size(), 2U);
 }
 
 TEST_P(Story, AQuotaThatWasHeldUpDoesNotUndoALaterOne) {
@@ -338,17 +365,9 @@ TEST_P(QuotaWithDisks, ADrainEvictsNothingAndNorDoesARestartAfterIt) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
   Fill(50);
   LowerQuota(kMemory);
-  Program& added = sim->AddNode();
   const bool has_drive = GetParam() % 2 == 0;
-  sim->Kill(added);
-  added.refitted = true;
-  added.media.assign(has_drive ? 1 : 0, {});
-  for (Medium& medium : added.media) medium.one_write_fails_in = 0;
-  sim->Start(added);
-  sim->AwaitServing();
-  bool drained = false;
-  sim->Drain(1, sim->nodes()[0], 30s, [&](const Status& status) { drained = status.ok(); });
-  Until([&] { return drained; });
+  Program& added = AddNode(has_drive ? 1 : 0);
+  Drain(sim->nodes()[0]);
   ExpectNoMoreEvictions(kMemory);
   EXPECT_EQ(added.node->stats().replicas, 50U);
   EXPECT_EQ(added.node->stats().used < kMemory + kSize, has_drive);
@@ -366,6 +385,46 @@ TEST_P(QuotaWithDisks, NorDoRepairs) {
   ExpectNoMoreEvictions(kMemory);
 }
 
+TEST_P(QuotaWithDisks, NorDoSurplusCopiesThatTakeThePlacesOfReplicasOnADisk) {
+  Begin({.nodes = 3, .shedding = false, .node_memory = kMemory, .drives = 1});
+  Fill(60);
+  sim->Pause(sim->nodes()[0]);
+  sim->RunFor(25s);
+  sim->Resume(sim->nodes()[0]);
+  sim->RunFor(10s);
+  LowerQuota(kMemory / 2);
+  Drain(sim->nodes()[1]);
+  ExpectNoMoreEvictions(kMemory / 2);
+}
+
+// On odd seeds the copies go to a node that has not heard of one either. They then wrongly count in full.
+TEST_P(QuotaWithDisks, NorDoRepairsThoughNoRunningServerHasHeardOfADisk) {
+  Begin({.nodes = 2, .shedding = false, .node_memory = kMemory, .drives = 1});
+  Fill(20);
+  AddNode(0);
+  LowerQuota(40 * kSize);
+  Drain(sim->nodes()[1]);
+  sim->Kill(sim->nodes()[1]);
+  for (int i = 0; i < 2; ++i) EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
+  sim->RunFor(3s);
+  Program& added = sim->AddNode();
+  sim->Kill(added);
+  added.refitted = true;
+  added.media.clear();
+  sim->Start(added);
+  sim->RunFor(3s);
+  sim->Kill(sim->nodes()[0]);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  const bool forgets = GetParam() % 2 == 1;
+  if (forgets) sim->Kill(added), sim->Start(added);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  sim->RunFor(60s);
+  const std::vector<node::Holding> copies = added.node->store().List();
+  EXPECT_FALSE(copies.empty());
+  for (const node::Holding& copy : copies) EXPECT_EQ(copy.charge == node::Charge::kFull, forgets);
+  if (!forgets) ExpectNoMoreEvictions(40 * kSize);
+}
+
 TEST_P(QuotaWithDisks, NorDoReadsThatBringObjectsBackToMemory) {
   Begin({.nodes = 2, .replicas = 1, .node_memory = kMemory, .drives = 1});
   Fill(80);
@@ -373,6 +432,24 @@ TEST_P(QuotaWithDisks, NorDoReadsThatBringObjectsBackToMemory) {
   for (int i = 0; i < 4 * 20; ++i, sim->RunFor(50ms)) EXPECT_CODE(Read(std::to_string(i / 4)), kOk);
   EXPECT_GT(sim->nodes()[0].node->stats().promotions + sim->nodes()[1].node->stats().promotions, 10U);
   ExpectNoMoreEvictions(kMemory);
+}
+
+TEST_P(QuotaWithDisks, APutAfterADrainEvictsNoMoreThanItAddsButALowerQuotaDoes) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Fill(50);
+  LowerQuota(kMemory);
+  AddNode(0);
+  Drain(sim->nodes()[0]);
+  sim->RunFor(3s);
+  for (int i = 0; i < 40; ++i) {
+    EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
+    sim->RunFor(1s);
+    ASSERT_LE(std::exchange(evictions, 0), 1U) << i;
+    EXPECT_LE(BytesCounted(), kMemory);
+  }
+  LowerQuota(8 * kSize);
+  EXPECT_EQ(BytesHeld(*sim), 8 * kSize);
+  for (int i = 32; i < 40; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
 }
 
 // No drive takes objects this small, so the eighth of memory that is outgoing is all that there is of them.

@@ -1,4 +1,4 @@
-"""A quota evicts what it should not. No harm is certain, since a drive must keep up with the puts."""
+"""A quota evicts only for a put, and no more than that adds, or when it is lowered."""
 
 import contextlib
 import shutil
@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 import rangewell
-from known.harm import known_issue, promise
 from local_pool import PATIENCE, PROGRAM, TRANSIENT, LocalPool, eventually
 
 SIZE, MIB = 128 << 10, 1 << 20
@@ -57,7 +56,6 @@ def evictions(cluster: LocalPool, *nodes: str) -> int:
     return int(sum(metric(cluster, node, "evictions_total") for node in nodes))
 
 
-@known_issue(certain=False)
 def test_one_put_after_a_drain_evicts_no_more_than_its_size(start_pool, disks) -> None:
     cluster, keys = start_pool(nodes=1, replicas=1, metas=1), numbered("old", 300)
     cluster.kill("node:0")
@@ -73,10 +71,9 @@ def test_one_put_after_a_drain_evicts_no_more_than_its_size(start_pool, disks) -
         put(pool, numbered("new", 135))  # The quota has room for 128.
         time.sleep(2)
         lost = before - len(stored(pool, keys))
-    promise(lost <= 150, f"135 puts evicted {lost} objects of their size")
+    assert lost <= 150, f"135 puts evicted {lost} objects of their size"
 
 
-@known_issue(certain=False)
 def test_a_drain_evicts_nothing_when_surplus_copies_replace_replicas_on_a_disk(start_pool, disks) -> None:
     cluster, keys = start_pool(nodes=2, metas=1, shedding="off"), numbered("k", 300)
     cluster.kill("node:0", "node:1")
@@ -97,13 +94,18 @@ def test_a_drain_evicts_nothing_when_surplus_copies_replace_replicas_on_a_disk(s
         cluster.run("drain", cluster.processes["node:3"]["listen"])
         time.sleep(2)
         evicted = evictions(cluster, "node:2", "node:4") - before
-    promise(not evicted, f"{evicted} replicas were evicted")
+    assert not evicted, f"{evicted} replicas were evicted"
 
 
-@known_issue(certain=False)  # The key's owner may read the quota in time.
-def test_an_object_over_a_quota_that_has_just_been_set_is_refused(start_pool) -> None:
+def test_an_object_over_a_quota_that_has_just_been_set_costs_no_other(start_pool) -> None:
     cluster = start_pool(nodes=1, replicas=1, metas=3)
-    for name in numbered("tenant", 60):
-        with cluster.connect(name) as pool, contextlib.suppress(ValueError, *TRANSIENT):
-            pool.set_quota(name, SIZE)
-            promise(not pool.put("large", bytes(2 * SIZE)), "twice the quota was stored")
+    for name in numbered("tenant", 20):
+        with cluster.connect(name) as pool:
+            put(pool, ["small"])
+            eventually(
+                lambda name=name: pool.set_quota(name, SIZE, timeout=PATIENCE) or True, despite=TRANSIENT
+            )
+            with contextlib.suppress(ValueError, *TRANSIENT):
+                pool.put("large", bytes(2 * SIZE))
+            eventually(lambda: not stored(pool, ["large"]))
+            assert stored(pool, ["small"])
