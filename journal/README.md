@@ -49,6 +49,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
 | [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |
 | [drives-in-doubt.md](drives-in-doubt.md) | Knowing a drive again after a restart, and holding one that does not answer |
+| [named-drives.md](named-drives.md) | Waiting for a drive that is left out: a design, not yet in the product |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
@@ -243,7 +244,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
 - [first-server-back-changed-the-pool.md](bugs/first-server-back-changed-the-pool.md): A mistaken `--replicas` won if its server was the first back
 - [first-tls-call-to-etcd-hung.md](bugs/first-tls-call-to-etcd-hung.md): With TLS, a new connection to etcd could hang until its timeout
-- [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory is believed, and removed objects return (open)
+- [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory was believed, and removed objects returned
+- [held-disks-missed-a-new-pools-changes.md](bugs/held-disks-missed-a-new-pools-changes.md): Held disks missed a new pool's changes, and took a `forget` for one
+- [own-ledger-emptied-held-disks.md](bugs/own-ledger-emptied-held-disks.md): A pool's own ledger emptied the disks that were held for it
 - [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool

@@ -9,4 +9,4 @@ Comparing the stamp of the other run's entry with the node's last lease was weig
 
 **Test.** The story `NorIsTheRunThatABackupNamesTakenForALaterOne`, with the node present and away. The tester's script shows no harm.
 
-**Cost.** Memory that has outlived another run in its seat is believed if the log was repaired after that run's removes, as it already was after a wipe. That takes a node of a third user on its port, and then a fault of the ledger.
+**Cost.** Memory that has outlived another run in its seat is believed if the log was repaired after that run's removes, as it already was after a wipe. That takes a node of a third user on its port, and then a fault of the ledger. For a backup that names that run, it is [now fixed](restore-believes-stale-kept-memory.md).

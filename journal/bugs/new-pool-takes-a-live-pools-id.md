@@ -18,4 +18,21 @@ Keeping the id, and having nodes and clients compare foundings and ledgers, was 
 
 **The cost.** A node with kept memory that comes after those 30 s stays out, as in seed 23002238. If the old ledger then returns, it is not shown to be behind, so the disks of a node that did not run meanwhile serve what the new pool had removed.
 
-**What is left.** By reading, a node that brings a live pool's kept memory to an empty ledger still gives it that pool's id, as it did in `217af9ec`.
+## The same from kept memory
+
+A node that brought a live pool's kept memory to an empty ledger gave it that pool's id too, as in `217af9ec`. It called itself an orphan because it heard no server of its pool, but with its new `--pool` it dialed none.
+
+It now asks the servers that its memory remembers (`node/control/former_servers`), and is no orphan while one of them has its pool. It stays out of the new pool, and keeps its objects.
+Requiring the same server addresses or ledger name was weighed. That would cost a pool its kept memory when its only meta server's machine is replaced.
+`test_kept_memory_does_not_give_a_live_pools_id_to_a_new_pool` shows equal ids on real processes without the fix. If the former servers' machines are silent, founding a pool again takes up to 4 s longer.
+
+## What is left
+
+In each case two runs give the same inputs, and need different answers.
+
+| One run | The other | The pool |
+| --- | --- | --- |
+| A pool's servers and ledger are lost, and its node comes to new ones with kept memory. They must take its id | Those servers are only stopped or cut off, and return | Takes the id |
+| A pool is switched off and on. A disk must be served | Meanwhile other nodes served on an empty ledger and removed a key. They are not back yet | Serves the disk |
+
+In the second case, a node that did run meanwhile could tell the old ledger so, if it came back first. That was not built. A disk that was only lent to another pool says the same, so it would empty every disk of an innocent pool. The others' replicas would have to be held instead.

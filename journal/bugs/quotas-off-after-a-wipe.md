@@ -8,4 +8,4 @@
 
 **Cause.** By reading: since [an earlier fix](quota-lifted-after-a-wipe-returns.md), restored quotas wait for every server, any of which may know of a later one.
 
-No fix has been tried, and there is no test yet.
+No fix has been tried. The story `QuotasStillWaitForAServerThatDiedWithTheLedger` asserts today's behaviour.

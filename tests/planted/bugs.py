@@ -334,8 +334,26 @@ BUGS = [
     Bug(
         "a lost shard: the run that a backup names is taken for a later one",
         "src/meta/ownership/views.cc",
-        "if (among_unnamed && synced.epoch < head.trusted_from()) return true;",
-        "",
+        "node.IsKnownToFollow(places_[node.id].incarnation)",
+        "false",
+    ),
+    Bug(
+        "a stale run: the run that a backup names is taken for an earlier one",
+        "src/meta/ownership/views.cc",
+        "node.IsKnownToFollow(places_[node.id].incarnation)",
+        "true",
+    ),
+    Bug(
+        "disks: a held one does not learn of a new pool's changes",
+        "src/meta/log/tombstones.cc",
+        "if (AwaitFirstChange())",
+        "if (false)",
+    ),
+    Bug(
+        "disks: a held one takes a forget for a change",
+        "src/meta/ownership/views.cc",
+        "node.up() && node.heartbeat.held_replicas() > 0",
+        "node.up() && false",
     ),
     Bug(
         "a lost replica: a save counts though it ends after the last label",
@@ -1037,7 +1055,7 @@ BUGS = [
     ),
     Bug(
         "an empty ledger: its pool is an order to drop kept memory",
-        "src/node/control/allegiance.h",
+        "src/wire/pool_map.h",
         "pool.generation() > 0 && pool.founding() == 0",
         "pool.generation() > 0 || pool.founding() != 0",
     ),

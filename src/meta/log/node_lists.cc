@@ -15,10 +15,8 @@ NodeListPtr NodeLists::Make(NodeList::Members members) {
 
   const auto list = std::make_shared<NodeList>(NodeList{loop_.Random() | 1, std::move(members)});
   wire::NodeNames names;
-  for (const NodeList::Member& member : list->members) {
-    wire::NodeName& name = *names.add_nodes() = roster_[member.node].Name();
-    name.set_incarnation(member.incarnation);
-  }
+  for (const NodeList::Member& member : list->members)
+    *names.add_nodes() = roster_[member.node].NameOf(member.incarnation);
   writer_.Write(CheckedCell(keys::List(writer_.member(), list->id), names));
   known = list;
   return list;
@@ -29,8 +27,9 @@ NodeListPtr NodeLists::Parse(const ledger::Cell& cell) {
   if (!ParseChecked(cell, names)) return nullptr;
   const auto list = std::make_shared<NodeList>(NodeList{keys::LastNumberOf(cell.key), {}});
   for (const wire::NodeName& name : names.nodes()) {
-    const NodeInfo* node = roster_.Enrol(name);
+    NodeInfo* node = roster_.Enrol(name);
     if (node == nullptr) return nullptr;
+    if (name.has_started_ns()) node->NoteStart(name.incarnation(), name.started_ns());
     list->members.push_back({node->id, name.incarnation()});
   }
   std::ranges::sort(list->members);

@@ -134,8 +134,14 @@ bool Tombstones::full() const {
          services_.ledger.space().share_used() >= kRefuseFrom;
 }
 
+bool Tombstones::AwaitFirstChange() const {
+  const wire::PoolMap& map = services_.membership.map();
+  return !wire::IsOrdered(map) && log_.counted().floor().epoch == 0;
+}
+
 void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted) {
   LogState& log = log_.Amend();
+  if (AwaitFirstChange()) log.RaiseFloor(StampAt(1, kLongAgo));  // That is below every sync.
   for (const auto& absence : log.head.absences()) log.RaiseFloor(wire::StampOf(absence.left()));
   // If this log is a backup, one that it never heard of may have synced them since, but not in this epoch.
   const Stamp epoch_began = StampAt(log_.epoch(), kLongAgo);

@@ -31,6 +31,9 @@ class Tombstones {
 
   // Changes that need a tombstone are refused meanwhile.
   bool full() const;
+  // A pool that no operator ordered may stand in for one whose ledger is late. That pool's disks must learn,
+  // whenever they come, that a shard has changed here. So its first change needs one, which raises the floor.
+  bool AwaitFirstChange() const;
   void Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted);
 
   // How far the base must rise for them to fit their budget, but not beyond `limit`.

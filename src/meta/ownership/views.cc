@@ -109,7 +109,9 @@ bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
   const wire::LogHead& head = log_.draft().head;
   const bool among_unnamed = HasUnnamed(head) && synced >= wire::StampOf(head.unnamed_from());
   // A log that has been repaired since its last lease may be a backup, which names the run before it.
-  if (among_unnamed && synced.epoch < head.trusted_from()) return true;
+  if (among_unnamed && synced.epoch < head.trusted_from() && PlaceOf(node.id) != kStranger &&
+      node.IsKnownToFollow(places_[node.id].incarnation))
+    return true;
   // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
   if ((node.heartbeat.kept_replicas() > 0 || node.heartbeat.kept_disks()) && PlaceOf(node.id) != kStranger &&
       places_[node.id].incarnation != node.incarnation() &&
@@ -439,6 +441,11 @@ void Views::ForgetNodes(const std::function<bool(NodeId)>& named) {
 
 // A node that has been let in as one of them needs their tombstones until it is in a view.
 bool Views::ForgetUnnamed() {
+  // A held disk would take the floor that rises for this to show a change, and give the shard up.
+  const auto holds_disks = [](const NodeInfo& node) {
+    return node.up() && node.heartbeat.held_replicas() > 0;
+  };
+  if (std::ranges::any_of(services_.roster.nodes(), holds_disks)) return true;
   if (unnamed_ != kAbsent) return true;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
     if (attachments_.StateOf(node) >= Attachment::kReported &&

@@ -13,15 +13,11 @@
 
 #include "base/time.h"
 #include "node/restart/kept.pb.h"
-#include "wire/messages.pb.h"
+#include "wire/pool_map.h"
 
 namespace rangewell::node {
 
-// Whether an operator's `init` wrote that pool's map. No other is an order to give up objects.
-template <typename Pool>
-bool IsOrdered(const Pool& pool) {
-  return pool.generation() > 0 && pool.founding() == 0;
-}
+using wire::IsOrdered;
 
 class Allegiance {
  public:

@@ -105,7 +105,7 @@ const kept::Control* DiskLabels::FullestFound() const {
 
 void DiskLabels::TakeFound(const kept::Allegiance& pool, int shard_count) {
   taken_.clear();
-  if (IsOrdered(pool)) unvouched_ = {};
+  if (IsOrdered(pool)) unvouched_.KeepOnlyThoseAwaitedBy(pool);
   for (Found& found : std::exchange(found_, {})) {
     if (found.replicas == 0) continue;
     found.held = IsUnvouched(found.control, pool);
@@ -251,7 +251,7 @@ void DiskLabels::TakeBack(Drive& drive) {
 void DiskLabels::CountHeld() {
   uint64_t drives = 0, replicas = 0;
   for (const Drive& drive : drives_) {
-    drives += drive.log->away() && !on_recovered_ ? 1 : 0;
+    drives += (drive.log->away() && !on_recovered_) || drive.awaited ? 1 : 0;
     replicas += drive.held ? drive.held->listings.size() : 0;
   }
   logs_.front()->counters().held_drives = drives;
@@ -277,6 +277,10 @@ void DiskLabels::Write() {
     const bool vouched = found != taken_.end() && !found->held;
     if (vouched || !unvouched_.Relabel(*drive.log, last_number_, control))
       disk_.WriteLabel(*drive.log, last_number_, label.SerializeAsString());
+    const kept::Control* awaited =
+        vouched ? nullptr : unvouched_.LabelAwaitedBy(control.allegiance(), *drive.log);
+    drive.awaited = awaited != nullptr;
+    if (awaited != nullptr) label = *awaited;  // It holds the checkpoint back.
     for (kept::Shard& shard : *label.mutable_shards()) shard.clear_mark();
     // One that takes no labels need hold nothing back if nothing rests on its last.
     if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.durable = label;

@@ -72,6 +72,7 @@ class DiskLabels {
     std::optional<kept::Control> durable = {};
     std::optional<std::pair<uint64_t, kept::Control>> begun = {};
     std::optional<Held> held = {};
+    bool awaited = false;  // As in UnvouchedDrives.
   };
 
   void Tick();

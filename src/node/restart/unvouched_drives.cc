@@ -13,7 +13,13 @@ namespace {
 // another pool may be alive, and must not repair its logs for this one's sake, so its label gives the shard
 // up.
 void WitnessChanges(kept::Control& label, const kept::Control& now) {
-  if (label.shards_size() != now.shards_size()) return;
+  if (label.shards_size() !=
+      now.shards_size()) {  // A key that has changed may be in any of the label's shards.
+    const auto changed = [](const kept::Shard& shard) { return shard.mark().floor().epoch() > 0; };
+    if (std::ranges::any_of(now.shards(), changed))
+      std::ranges::for_each(*label.mutable_shards(), &kept::Shard::clear_last_lease);
+    return;
+  }
   const bool same_pool = label.allegiance().pool_id() == now.allegiance().pool_id();
   for (int i = 0; i < label.shards_size(); ++i) {
     kept::Shard& shard = *label.mutable_shards(i);
@@ -54,6 +60,21 @@ bool UnvouchedDrives::Relabel(storage::DiskLog& log, uint64_t number, const kept
   WitnessChanges(held->control, now);
   log.WriteLabel([&] { return storage::Label{number, held->control.SerializeAsString(), held->live}; });
   return true;
+}
+
+const kept::Control* UnvouchedDrives::LabelAwaitedBy(const kept::Allegiance& pool,
+                                                     const storage::DiskLog& log) const {
+  const auto held = std::ranges::find(held_, &log, &Held::log);
+  if (held == held_.end()) return nullptr;
+  const kept::Allegiance& own = held->control.allegiance();
+  return own.pool_id() == pool.pool_id() && own.founding() == pool.founding() ? &held->control : nullptr;
+}
+
+void UnvouchedDrives::KeepOnlyThoseAwaitedBy(const kept::Allegiance& pool) {
+  decltype(held_) awaited;
+  std::ranges::copy_if(held_, std::back_inserter(awaited),
+                       [&](const Held& held) { return LabelAwaitedBy(pool, *held.log) != nullptr; });
+  held_ = std::move(awaited);
 }
 
 size_t UnvouchedDrives::replicas() const {

@@ -20,6 +20,9 @@ class UnvouchedDrives {
   // Writes the old label again, under this number, and says so. False if the drive is not held, or no longer.
   // `now` is the node's own state.
   bool Relabel(storage::DiskLog& log, uint64_t number, const kept::Control& now);
+  // A running node may rejoin the pool of a held label, whose ledger then judges it at the node's next start.
+  const kept::Control* LabelAwaitedBy(const kept::Allegiance& pool, const storage::DiskLog& log) const;
+  void KeepOnlyThoseAwaitedBy(const kept::Allegiance& pool);
   size_t replicas() const;
 
  private:

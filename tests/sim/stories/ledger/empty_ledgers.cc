@@ -37,6 +37,18 @@ class EmptyLedger : public Story {
     return before;
   }
 
+  // The first node is left down. Gives what was in the ledger.
+  LedgerService::Contents BeginAnotherPoolWithAnEmptyNode() {
+    sim->Kill(first());
+    sim->Kill(sim->metas()[0]);
+    LedgerService::Contents unmounted = sim->ledger().contents();
+    sim->ReplaceLedger({});
+    sim->Start(sim->metas()[0]);
+    sim->AddNode();
+    sim->RunFor(20s);
+    return unmounted;
+  }
+
   uint64_t HeldReplicas() {
     uint64_t held = 0;
     const wire::Description description = sim->metas()[0].meta->Describe();
@@ -113,6 +125,72 @@ TEST_P(EmptyLedger, AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile) {
   ASSERT_GT(HeldReplicas(), 0U);
   RebootWith(unmounted);
   EXPECT_CODE(Read("k", 1, 30s), kMiss);
+}
+
+// The new pool has repaired no log. With the later seeds it has made the change before the disk comes.
+TEST_P(EmptyLedger, NorDoesOneThatComesAfterANewPoolHasBegun) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
+  if (GetParam() <= 2) sim->Start(first()), sim->RunFor(5s);
+  ASSERT_TRUE(GetParam() % 2 == 0 ? Remove("k").ok() : sim->Await(sim->Put(0, "k", kSize, 30s)).yes);
+  sim->Start(first());
+  sim->RunFor(5s);
+  ASSERT_GT(HeldReplicas(), 0U);
+  RebootWith(unmounted);
+  EXPECT_CODE(Read("k", 1, 30s), kMiss);
+}
+
+TEST_P(EmptyLedger, ForgettingAbsentNodesCostsAHeldDiskNothing) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = RebootWith({});
+  sim->RunFor(60s);
+  ASSERT_GT(HeldReplicas(), 0U);
+  bool done = false;
+  Client(0).client->ForgetAsync("absent", {}, [&](const auto& result) { done = result.ok(); });
+  Until([&] { return done; });
+  sim->RunFor(20s);
+  RebootWith(unmounted);
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+}
+
+TEST_P(EmptyLedger, NorDoesItsOwnLedgerIfThatReturnsUnderARunningNode) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = RebootWith({});
+  sim->RunFor(60s);
+  ASSERT_GT(HeldReplicas(), 0U);
+  sim->ReplaceLedger(unmounted);
+  sim->RunFor(60s);
+  GetParam() % 2 == 0 ? sim->Stop(first()) : sim->Kill(first());
+  sim->RunFor(30s);
+  sim->Start(first());
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+}
+
+// A known issue. The dead server may have known later settings.
+TEST_P(EmptyLedger, QuotasStillWaitForAServerThatDiedWithTheLedger) {
+  Begin();
+  SetQuota(kNamespace, 2 * kSize);
+  sim->RunFor(1s);
+  sim->Kill(sim->metas()[1]);
+  sim->ReplaceLedger({});
+  sim->RunFor(60s);
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(Put(key).yes);
+  sim->RunFor(10s);
+  for (const char* key : {"a", "b", "c"}) EXPECT_FALSE(Holders(key).empty());
+  SetQuota(kNamespace, std::nullopt);
+}
+
+// A known issue.
+TEST_P(EmptyLedger, ADiskWhoseNodeDidNotRunMeanwhileStillUndoesAChange) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
+  ASSERT_TRUE(Remove("k").ok());
+  sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks would object.
+  RebootWith(unmounted);
+  Until([&] { return first().node->store().leases().CoverAll(first().process->Now()); });
+  EXPECT_TRUE(first().node->store().Find(version));
+  sim.reset();
 }
 
 // The disk's pool may be alive elsewhere, and its nodes and clients would take a namesake for it.

@@ -166,9 +166,8 @@ TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
   EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/false));
 }
 
-// A known issue.
-TEST_P(Identity, MemoryOfTheRunBeforeIsStillBelievedAfterARestore) {
-  EXPECT_TRUE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/true));
+TEST_P(Identity, MemoryOfTheRunBeforeIsNotBelievedAfterARestore) {
+  EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/true));
 }
 
 TEST_P(Identity, NorIsTheRunThatABackupNamesTakenForALaterOne) {
