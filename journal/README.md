@@ -160,6 +160,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
+- [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests fails while saves are under way (open)
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
 - [puts-busy-after-a-cut.md](bugs/puts-busy-after-a-cut.md): Puts were *busy* after the faults were over
@@ -248,6 +249,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [held-disks-missed-a-new-pools-changes.md](bugs/held-disks-missed-a-new-pools-changes.md): Held disks missed a new pool's changes, and took a `forget` for one
 - [own-ledger-emptied-held-disks.md](bugs/own-ledger-emptied-held-disks.md): A pool's own ledger emptied the disks that were held for it
 - [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
+- [save-over-a-quota-raised-value-error.md](bugs/save-over-a-quota-raised-value-error.md): A save that exceeded a quota raised `ValueError`
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
@@ -363,6 +365,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
+- [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long (open)
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
 - [spares-outlived-a-restarted-keeper.md](bugs/spares-outlived-a-restarted-keeper.md): Last copies could be shed for seconds after their keeper had restarted
 - [spares-outlived-shedding.md](bugs/spares-outlived-shedding.md): Spares were still shed after `--shedding off`

@@ -37,6 +37,10 @@ class _Read(NamedTuple):
     share: float  # Of the stretches of memory that one call may have.
 
 
+class Refused(rangewell.Error, ValueError):
+    """The pool takes no such object, as when it exceeds a quota."""
+
+
 class PrefixCache:
     """The attention state that a pool holds for one layout. Thread-safe.
 
@@ -327,13 +331,18 @@ class PrefixCache:
     def _put(self, prompt: Prompt, state: Lent, start: int, stop: int, deadline: float) -> bool:
         listed = b"".join(prompt.ids[start:stop])
         data = state.buffers(self.layout, start, stop)
-        stored = self._pool.put(
-            self.layout.key(prompt.ids[start]),
-            data,
-            attributes=listed,
-            timeout=_left(deadline),
-            on_copied=state.give_back if stop == len(prompt.ids) else None,
-        )
+        try:
+            stored = self._pool.put(
+                self.layout.key(prompt.ids[start]),
+                data,
+                attributes=listed,
+                timeout=_left(deadline),
+                on_copied=state.give_back if stop == len(prompt.ids) else None,
+            )
+        except rangewell.Error:
+            raise
+        except ValueError as refusal:
+            raise Refused(str(refusal)) from None
         if stored:
             self._boundaries.remember(listed)
         return stored

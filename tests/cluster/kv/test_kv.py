@@ -341,6 +341,16 @@ def test_memory_that_does_not_fit_the_layout_is_refused(cache):
             cache.save(prompt, state)
 
 
+def test_a_save_that_exceeds_a_quota_raises_the_documented_error(start_pool):
+    with start_pool().connect() as pool:
+        pool.set_quota("default", 1 << 20, timeout=PATIENCE)
+        cache = kv.PrefixCache(pool, dataclasses.replace(LAYOUT, bytes_per_token=1 << 17))
+        deadline = time.monotonic() + PATIENCE
+        with pytest.raises(rangewell.Error, match="quota"):
+            while time.monotonic() < deadline:
+                save(cache, blocks(random.randrange(1 << 30)))
+
+
 def test_page_ids_of_32_bits_reach_past_4_gib():
     layout = kv.Layout("model", "uint8", 1, np.int32(4096), np.int32(16))
     (pieces,) = kv.Pages([b""], np.array([65541], np.int32)).buffers(layout, 0, 1)
