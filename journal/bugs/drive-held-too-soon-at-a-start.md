@@ -11,3 +11,9 @@
 **The cost.** A node with a drive that is dead for good takes 10 s longer to start, until that drive is taken out of its settings. Its other objects wait as long.
 
 **The test.** `TheStartWaitsForOneThatFailsOnlyForAMoment` failed before.
+
+## What a tester of this fix found
+
+A drive that was unmounted during that wait ended the node, as if by a wrong setting. Now only the first try can, and `ButNoneIsMadeInItsPlaceWhileItIsUnmounted` has that case.
+
+**Still open.** The wait comes before the node takes its kept memory, so sole copies there were *unavailable* from 5 s, and misses for 0.1 s at 10 s. The fix stays, since the old misses came without a lease of silence. To have neither, start at once, and let the node tell the owners that a drive is still to come.

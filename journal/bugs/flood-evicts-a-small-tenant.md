@@ -14,3 +14,7 @@ The flood's put is then *busy*, and another namespace's put preempts the flood's
 **What is left.** So a lone put that does not fit beside a smaller namespace still evicts from it.
 
 **The tests.** `PutsUnderWayCountAsTheirNamespacesAndTakeNothingThatASmallerOneUses` failed before. `test_a_flood_of_concurrent_puts_evicts_nothing_that_a_small_tenant_uses` is now an ordinary test. The tester's script loses nothing, while the flood stores 743 objects.
+
+## Objects in mid-read
+
+A tester of the fix, a model, still lost a small tenant's objects in four runs of six, if they were being sent. `EvictInUse` took any pinned replica that would complete the put. It now has the same rule, and `NorWhatItIsSending` failed before.

@@ -16,3 +16,7 @@ The `stderr` stream itself is replaced, so a failed check or a last error cannot
 **The cost.** A thread, and up to 1 s more to exit while the log is stalled.
 
 **Still open.** A `--replica-log` that is a regular file is written directly, since checkers need all of it after a kill.
+
+## A line before the start
+
+CI's sanitizer stages showed a gap. They set a variable of which a server warns, and that warning came before the log had its thread. The thread now starts before the settings are read, and the test always sets such a variable.

@@ -15,6 +15,7 @@
 #include "cli/settings/kinds.h"
 #include "cli/settings/settings.h"
 #include "ledger/guard/guard.h"
+#include "monitor/log_writer.h"
 
 namespace rangewell::cli {
 namespace {
@@ -65,6 +66,8 @@ class CommandLine {
       Remark("rangewell: a token cannot be made for a namespace in square brackets\n");
       return kBadInput;
     }
+    if (const std::string& name = command->get_name(); name == "node" || name == "meta" || name == "custodian")
+      monitor::DecoupleStandardError();
     Status status = configurable_.contains(command) ? Configure(*command) : Status();
     if (status.ok()) status = actions_.at(command)();
     if (status.ok()) status = FlushOutput();

@@ -62,7 +62,7 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
     quota.recounting = false;
     Replica* replica = yielding_.Oldest(mark);
     const bool yields = replica != nullptr;
-    if (yields && replica->charge != Charge::kCopy && !disk_->tier().Open(*replica)) {
+    if (yields && replica->charge != Charge::kCopy && !(disk_ && disk_->tier().Open(*replica))) {
       yielding_.Remove(*replica);
       continue;
     }

@@ -18,6 +18,8 @@ struct ReadHeader {
   static constexpr uint8_t kWantsAck = 1;
   // The version takes much of the node's link, so the reader should ask its owner to spread it.
   static constexpr uint8_t kHot = 2;
+  // The node keeps the object for a long read until an EndRead. No other node may be sent one.
+  static constexpr uint8_t kAwaitsEnd = 4;
   // The node has yet to get some of the parts, as a relay or from a drive, so its pace says nothing about the
   // path.
   static constexpr uint8_t kFilling = 8;
@@ -42,6 +44,7 @@ struct ReadHeader {
   bool lent() const { return (flags & kLent) != 0; }
   bool ack_may_wait() const { return (flags & kAckMayWait) != 0; }
   bool to_be_confirmed() const { return (flags & kToBeConfirmed) != 0; }
+  bool awaits_end() const { return (flags & kAwaitsEnd) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 6);

@@ -24,7 +24,6 @@
 #include "launch/process.h"
 #include "ledger/open.h"
 #include "meta/server.h"
-#include "monitor/log_writer.h"
 #include "monitor/replica_log.h"
 #include "monitor/sites.h"
 #include "node/node.h"
@@ -72,7 +71,6 @@ Result<ServerProcess> Prepare(const std::string& listen, const std::string& adve
     return Status(Code::kInvalid, "TLS needs all of --tls-ca, --tls-cert and --tls-key");
   }
   const StopSignals stop(more_signals);
-  monitor::DecoupleStandardError();
   launch::RaiseOpenFileLimit();
   const std::string host(HostOf(advertise.empty() ? listen : advertise));
   auto keys =
@@ -204,7 +202,6 @@ Status RunNode(const NodeOptions& options) {
 
 Status RunCustodian(const launch::CustodianOptions& options) {
   const StopSignals stop;
-  monitor::DecoupleStandardError();
   launch::RaiseOpenFileLimit();  // It also limits the descriptors that this user's sockets may hold.
   return launch::RunCustodian(options, [&] { return stop.WaitFor(0s) != 0; });
 }

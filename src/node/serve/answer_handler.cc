@@ -13,9 +13,10 @@ constexpr size_t kStalledAnswerBytes = 2 * Session::kMaxUnsent;
 
 // A read counts once, however many requests it makes. A repair is no use of the object, since it copies that
 // whether or not anybody wants it.
-Store::Purpose PurposeOf(const wire::Read& read) {
+Store::Purpose PurposeOf(const wire::Read& read, const RecentReads& recent) {
   if (read.copy() && read.relay_depth() == 0) return Store::kNoUse;
-  return read.counted() ? Store::kFurtherRequest : Store::kRead;
+  const bool counted = read.counted() || (!read.long_read() && recent.Contains(read.read_id()));
+  return counted ? Store::kFurtherRequest : Store::kRead;
 }
 
 }  // namespace
@@ -33,7 +34,8 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const wire::Answer lease =
       read.copy() || read.accept_expired() ? wire::OK : CheckLease(store, version, now);
   if (lease != wire::OK) return {IsOfAnotherNamespace(store, version, grant) ? wire::MISS : lease};
-  const Store::Purpose purpose = PurposeOf(read);
+  const Store::Purpose purpose = PurposeOf(read, session_.worker().egress().reads());
+  if (read.long_read()) long_read_.emplace(version, read.read_id());
   session_.stream().socket().MarkAsBackground(purpose == Store::kNoUse);
   auto [replica, on_disk] = store.Open(version, purpose, read.long_read() ? read.read_id() : 0);
   auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
@@ -64,6 +66,7 @@ void AnswerHandler::Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> 
   ++traffic.reads;
   traffic.bytes_read += BytesIn(extents);
   began_ = session_.loop().Now();
+  if (long_read_) header.flags |= wire::ReadHeader::kAwaitsEnd;
   answer_ = std::make_unique<ReadAnswer>(header, std::move(source), std::move(extents));
   session_.Begin(this);
   Send();
@@ -71,9 +74,15 @@ void AnswerHandler::Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> 
 
 void AnswerHandler::Refuse(wire::Answer answer) {
   ++session_.worker().traffic().refusals[answer];
-  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
+  wire::ReadHeader header{.answer = static_cast<uint8_t>(answer)};
+  if (long_read_) header.flags |= wire::ReadHeader::kAwaitsEnd;
+  answer_ = std::make_unique<ReadAnswer>(header);
   session_.Begin(this);
   Send();
+}
+
+void AnswerHandler::EndLongRead() {
+  if (long_read_) session_.worker().store().EndLongRead(long_read_->first, long_read_->second);
 }
 
 void AnswerHandler::Send() {

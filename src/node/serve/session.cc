@@ -192,6 +192,7 @@ void Session::Reset() {
 
 void Session::Close() {
   if (handler_ != nullptr) handler_->OnEnd(/*closing=*/true);
+  reads_.EndLongRead();
   worker_.Close(*this);
 }
 

@@ -19,7 +19,8 @@ struct Opening {
   std::mutex mutex;  // Guards all the rest.
   std::condition_variable tried;
   std::optional<Status> outcome;  // Of the last try.
-  bool late = false;              // The node has started without it.
+  bool refused = false;  // The first try showed a wrong setting.
+  bool late = false;  // The node has started without it.
   bool stopped = false;
   std::unique_ptr<Drive> drive;
   std::vector<std::pair<std::vector<Drive::Transfer>, Drive::Done>> waiting;
@@ -47,7 +48,8 @@ void Open(const std::shared_ptr<Opening>& opening, const std::string& folder, ui
         opening->drive->Submit(std::move(transfers), std::move(done));
       return;
     }
-    if (!opening->late && file.status().code() == Code::kInvalid) return;
+    opening->refused = !before && file.status().code() == Code::kInvalid && !opening->late;
+    if (opening->refused) return;
     if (!before || before->message() != file.status().message())
       spdlog::error("{}. This node keeps trying", file.status().message());
   }
@@ -105,7 +107,7 @@ std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::st
     opening->tried.wait_until(lock, began + patience,
                               [&opening = opening] { return opening->outcome.has_value(); });
     opening->late = !opening->tried.wait_until(lock, began + kLease, [&opening = opening] {
-      return opening->drive || (opening->outcome && opening->outcome->code() == Code::kInvalid);
+      return opening->drive || opening->refused;
     });
     if (opening->late) {
       thread.detach();

@@ -15,19 +15,20 @@ constexpr Duration kTrustAllBeingReadFor = 100ms;
 
 }  // namespace
 
+size_t PagesOfOtherPuts(const MemoryTier& memory, uint64_t mark, const Replica* arriving) {
+  const auto found = memory.filling().find(mark);
+  if (found == memory.filling().end()) return 0;
+  const bool its_own = arriving != nullptr && !arriving->published() && arriving->mark() == mark;
+  return found->second - (its_own ? arriving->pages : 0);
+}
+
 EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespaces, const MemoryTier& memory,
                                     const Replica* arriving, EvictionPolicy::Search search) {
   const EvictionPolicy::Choice oldest = policy.ChooseVictim(search);
   if (oldest.replica == nullptr) return oldest;
   const Time now = search.now;
   const Duration unused = now - oldest.replica->last_used;
-  const auto filling = [&](uint64_t mark) -> size_t {
-    const auto found = memory.filling().find(mark);
-    if (found == memory.filling().end()) return 0;
-    const bool its_own = arriving != nullptr && !arriving->published() && arriving->mark() == mark;
-    return found->second - (its_own ? arriving->pages : 0);
-  };
-  const auto size_of = [&](uint64_t mark) { return namespaces.FootprintWith(mark, filling(mark)); };
+  const auto size_of = [&](uint64_t mark) { return namespaces.FootprintWith(mark, PagesOfOtherPuts(memory, mark, arriving)); };
   const uint64_t own = size_of(oldest.replica->mark());
   absl::InlinedVector<std::pair<uint64_t, uint64_t>, 2 * kMaxNamespacesTried> by_size;
   for (const uint64_t mark : memory.filling() | std::views::keys) by_size.emplace_back(size_of(mark), mark);

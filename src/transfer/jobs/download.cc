@@ -87,7 +87,7 @@ void Download::Start(Permit permit) {
   request->thread = share ? observer_.SpareThread() : nullptr;
   if (counted_by_ == 0) counted_by_ = request->permit.id;
   FetchRequest fetch = RequestFor(request->permit, pieces, request->thread == nullptr);
-  if (fetch.long_read) expecting_more_[fetch.node] = request->thread;
+  if (fetch.long_read) request->node = fetch.node;
   if (request->thread != nullptr) {
     request->id_on_thread = request->thread->StartFetch(std::move(fetch), loop_, done);
   } else {
@@ -138,6 +138,8 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
 
 void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   const Permit permit = std::move(request->permit);
+  if (result.header && result.header->awaits_end() && !request->node.empty())
+    expecting_more_[request->node] = request->thread;
   requests_.erase(request);
   if (permit.id == counted_by_ && !FoundTheObject(result)) counted_by_ = 0;
   advanced_ |= result.verified_to > 0;

@@ -90,6 +90,7 @@ class Download {
     std::optional<Fetch> fetch;     // If it runs on this loop,
     FetchThread* thread = nullptr;  // and if not.
     uint64_t id_on_thread = 0;
+    std::string node = {};  // In a long read.
   };
   using Requests = std::list<Request>;
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from local_pool import PATIENCE, TRANSIENT
 
@@ -24,6 +24,7 @@ def test_a_flood_of_concurrent_puts_evicts_nothing_that_a_small_tenant_uses(star
             assert pool.put(key, bytes(MIB), timeout=PATIENCE)
             pool.read(key, timeout=PATIENCE)
         floods = [writers.submit(flood, writer) for writer in range(12)]
+        wait(floods, timeout=25)  # A use protects an object for 30 s.
         while not all(each.done() for each in floods):
             pool.touch(keys)
             time.sleep(0.5)

@@ -147,7 +147,9 @@ asyncio.run(give_up())
 @pytest.mark.parametrize(
     "call", ["stat('k'", "read('k', [(0, 1 << 20)]", "remove('k'", "view('k', [(0, 1)]", "quota('a'"]
 )
-def test_a_cancelled_call_holds_up_neither_its_loop_nor_the_exit(start_pool, call: str) -> None:
+def test_a_cancelled_call_holds_up_neither_its_loop_nor_the_exit(start_pool, call: str, monkeypatch) -> None:
+    if call.startswith("view"):
+        monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
     cluster = start_pool(metas=1, nodes=1, replicas=1)
     command = [sys.executable, "-c", GIVE_UP, cluster.address, f"pool.{call}, timeout=3600)"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:

@@ -57,7 +57,7 @@ class FullPipe:
 
     def start(self, argv: list[str]) -> subprocess.Popen[bytes]:
         with self.path.open("wb") as log:
-            process = subprocess.Popen(argv, stderr=log, env=NATIVE_ENVIRONMENT)
+            process = subprocess.Popen(argv, stderr=log, env=NATIVE_ENVIRONMENT | {"RANGEWELL_TYPO": "1"})
         self._cleanup.enter_context(process)
         self._cleanup.callback(process.kill)
         return process

@@ -13,7 +13,7 @@ constexpr int kRoomFor = 248;  // Beside the relays' reserve.
 class NamespacesTest : public testing::Test {
  protected:
   // Each put takes `pace_`.
-  std::vector<Version> Put(const std::string& name_space, int count) {
+  std::vector<Version> Put(const std::string& name_space, int count, std::optional<Age> copy = {}) {
     std::vector<Version> versions;
     const Manifest::Ptr manifest = Manifest::Make(kSize, std::vector<uint32_t>(Parts(kSize).count()), "");
     for (int i = 0; i < count; ++i, now_ += pace_) {
@@ -21,7 +21,7 @@ class NamespacesTest : public testing::Test {
       const Version version = versions.emplace_back(NewVersion(key, {0, puts_}));
       const Pin object = store_.Begin(key, version, kSize);
       EXPECT_TRUE(object && store_.Grow(version, *object, kSize) && store_.Seal(version, *object, manifest) &&
-                  store_.Publish(key, version, manifest->Digest(), {}));
+                  store_.Publish(key, version, manifest->Digest(), {}, {}, copy));
     }
     return versions;
   }
@@ -112,6 +112,21 @@ TEST_F(NamespacesTest, PutsUnderWayCountAsTheirNamespacesAndTakeNothingThatASmal
   std::erase_if(flood, [](const Pin& object) { return object->preemptions() > 0; });
   Put("small", 16);
   EXPECT_EQ(Read(used), 40);
+}
+
+TEST_F(NamespacesTest, NorWhatItIsSending) {
+  const std::vector<Version> used = Put("small", 40);
+  std::vector<Pin> pins;
+  std::ranges::transform(used, std::back_inserter(pins), std::bind_front(&Store::Use, &store_));
+  while (const Pin object = Fill("flood", 16 * kSize)) pins.push_back(object);
+  EXPECT_EQ(Read(used), 40);
+}
+
+TEST_F(NamespacesTest, ANodeWithoutDisksCountsItsCopiesAgainstALoweredQuota) {
+  store_.NoteDisksInPool();
+  Put("ours", 4, /*copy=*/Age{});
+  store_.NoteQuota(MarkOfNamespace("ours"), kSize, /*lowered=*/1);
+  EXPECT_EQ(store_.Trim(MarkOfNamespace("ours"), 0, 1).value_or(QuotaUse()).bytes, 4 * kSize);
 }
 
 TEST_F(NamespacesTest, ALonePutOfMostOfTheNodeIsStillTaken) {

@@ -103,9 +103,12 @@ TEST_F(DriveFolder, ButNoneIsMadeInItsPlaceWhileItIsUnmounted) {
   const std::string path = OpenDriveFile(mounted, 16 * kMiB)->path;
   io::Descriptor lingering(open(path.c_str(), O_RDWR | O_CLOEXEC));
   ASSERT_EQ(flock(lingering.number(), LOCK_EX), 0);
-  auto drives = OpenDrives({mounted}, 16 * kMiB, 1h);
-  Drive& drive = **drives[0];
+  auto opening = std::async(std::launch::async, [&] { return OpenDrives({mounted}, 16 * kMiB, 1h); });
+  while (log_->last_raw().empty()) std::this_thread::sleep_for(10ms);
   std::filesystem::rename(mounted, folder_ + "/away");
+  auto drives = opening.get();
+  ASSERT_TRUE(drives[0].ok());
+  Drive& drive = **drives[0];
   lingering = io::Descriptor();
   while (log_->last_raw().size() < 2 && !drive.opened()) std::this_thread::sleep_for(10ms);
   EXPECT_EQ(std::filesystem::remove_all(mounted), 0U);

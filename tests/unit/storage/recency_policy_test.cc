@@ -99,7 +99,7 @@ TEST_F(RecencyPolicyTest, ALongReadKeepsItsObjectBetweenItsRequests) {
 
 TEST_F(RecencyPolicyTest, ANewObjectOutlivesOlderOnesWhoseOneReadHasEnded) {
   constexpr uint64_t kUnread = kCapacity / 4;
-  for (int i = 0; i < 1000; ++i, now_ += 5ms) {
+  for (int i = 0; i < 1000; ++i, now_ += 2ms) {
     Write(1);
     if (written_ <= kUnread) continue;
     const uint64_t object = written_ - kUnread - 1;

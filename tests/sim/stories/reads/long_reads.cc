@@ -46,4 +46,15 @@ TEST_P(Story, ButThoseWhoseReadsHaveEndedGoBeforeNewOnes) {
   }
 }
 
+TEST_P(Story, SoDoThoseWhoseReadersHaveGivenUp) {
+  Begin(WithSlowLinks({.nodes = 1, .clients = 5, .replicas = 1, .node_memory = 16 << 20}));
+  for (int i = 1; i <= 4; ++i) {
+    sim->Await(sim->Put(0, std::to_string(i), kLarge));
+    EXPECT_FALSE(sim->Await(sim->Read(i, {{std::to_string(i), {{0, kLarge}}}}, 30ms)).status.ok());
+  }
+  sim->RunFor(2500ms);
+  for (int i = 0; i < 3; ++i) sim->Await(sim->Put(0, "new" + std::to_string(i), kLarge));
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(Holders("new" + std::to_string(i)).size(), 1) << i;
+}
+
 }  // namespace rangewell::sim
