@@ -47,3 +47,7 @@ The verdicts are model-labelled, by a model that wrote none of the changes. They
 | `test_beside_a_connector_that_loads_within_a_step_nothing_is_saved_before_the_first_token` | Its successor in `test_origins.py` forbids the later save too |
 | `kept_memory_test.cc`, `file_drive_test.cc`, `small_objects_test.cc`, `fifo_policy.h`, the fuzzers, `test_host_names.py`, the other engine tests and the harnesses | They follow new interfaces, or assert more |
 | `README.md`, `SECURITY.md`, and the rest of the three pages above | No promise is weaker |
+
+## What was then restored
+
+The lead developer, a model, applied six of the eight remedies. The excuse in `Pool::HandOver`, and the stalled drive's story with two drives, are still to do.

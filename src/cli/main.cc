@@ -66,7 +66,8 @@ class CommandLine {
       Remark("rangewell: a token cannot be made for a namespace in square brackets\n");
       return kBadInput;
     }
-    if (const std::string& name = command->get_name(); name == "node" || name == "meta" || name == "custodian")
+    if (const std::string& name = command->get_name();
+        name == "node" || name == "meta" || name == "custodian")
       monitor::DecoupleStandardError();
     Status status = configurable_.contains(command) ? Configure(*command) : Status();
     if (status.ok()) status = actions_.at(command)();

@@ -76,7 +76,8 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   }
   // As in ChooseFairly, a namespace's other puts give way if they are larger than the victim's namespace.
   const uint64_t mark = MarkOf(arrival.version);
-  const uint64_t other_puts = storage::PagesOfOtherPuts(memory_, mark, index_.Find(arrival.version)) * arena_->page_size();
+  const uint64_t other_puts =
+      storage::PagesOfOtherPuts(memory_, mark, index_.Find(arrival.version)) * arena_->page_size();
   std::vector<Replica*> victims;
   for (const auto& [reads, version] : by_reads) {
     if (enough()) break;

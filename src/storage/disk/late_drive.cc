@@ -19,8 +19,8 @@ struct Opening {
   std::mutex mutex;  // Guards all the rest.
   std::condition_variable tried;
   std::optional<Status> outcome;  // Of the last try.
-  bool refused = false;  // The first try showed a wrong setting.
-  bool late = false;  // The node has started without it.
+  bool refused = false;           // The first try showed a wrong setting.
+  bool late = false;              // The node has started without it.
   bool stopped = false;
   std::unique_ptr<Drive> drive;
   std::vector<std::pair<std::vector<Drive::Transfer>, Drive::Done>> waiting;
@@ -106,9 +106,8 @@ std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::st
     std::unique_lock lock(opening->mutex);
     opening->tried.wait_until(lock, began + patience,
                               [&opening = opening] { return opening->outcome.has_value(); });
-    opening->late = !opening->tried.wait_until(lock, began + kLease, [&opening = opening] {
-      return opening->drive || opening->refused;
-    });
+    opening->late = !opening->tried.wait_until(
+        lock, began + kLease, [&opening = opening] { return opening->drive || opening->refused; });
     if (opening->late) {
       thread.detach();
       drives.emplace_back(std::unique_ptr<Drive>(

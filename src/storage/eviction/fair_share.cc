@@ -28,7 +28,9 @@ EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespac
   if (oldest.replica == nullptr) return oldest;
   const Time now = search.now;
   const Duration unused = now - oldest.replica->last_used;
-  const auto size_of = [&](uint64_t mark) { return namespaces.FootprintWith(mark, PagesOfOtherPuts(memory, mark, arriving)); };
+  const auto size_of = [&](uint64_t mark) {
+    return namespaces.FootprintWith(mark, PagesOfOtherPuts(memory, mark, arriving));
+  };
   const uint64_t own = size_of(oldest.replica->mark());
   absl::InlinedVector<std::pair<uint64_t, uint64_t>, 2 * kMaxNamespacesTried> by_size;
   for (const uint64_t mark : memory.filling() | std::views::keys) by_size.emplace_back(size_of(mark), mark);
