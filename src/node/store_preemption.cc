@@ -74,16 +74,13 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     pages += relays_.LoseAll();
     lock.lock();
   }
-  // As in ChooseFairly, a namespace's other puts give way if they are larger than the victim's namespace.
-  const uint64_t mark = MarkOf(arrival.version);
-  const uint64_t other_puts =
-      storage::PagesOfOtherPuts(memory_, mark, index_.Find(arrival.version)) * arena_->page_size();
   std::vector<Replica*> victims;
   for (const auto& [reads, version] : by_reads) {
     if (enough()) break;
     Replica* replica = FindPublished(version);
-    if (replica == nullptr || replica->memory == nullptr) continue;
-    if (replica->mark() != mark && other_puts > namespaces_.FootprintWith(replica->mark(), 0)) continue;
+    if (replica == nullptr || replica->memory == nullptr ||
+        storage::PutsGiveWayTo(*replica, namespaces_, memory_, index_.Find(arrival.version)))
+      continue;
     if (objects.emplace_back(memory_.Open(*replica))->viewed()) continue;
     victims.push_back(replica);
     pages += replica->pages, overhead -= std::min<size_t>(overhead, replica->overhead);

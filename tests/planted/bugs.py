@@ -188,6 +188,18 @@ BUGS = [
         "if (wake_at_ < kNever) return;",
     ),
     Bug(
+        "a flood of puts evicts what a smaller namespace is sending",
+        "src/storage/eviction/fair_share.cc",
+        "return other_puts >",
+        "return false && other_puts >",
+    ),
+    Bug(
+        "a read that has given up keeps its object, so new ones are evicted",
+        "src/node/serve/session.cc",
+        "reads_.EndLongRead();",
+        "",
+    ),
+    Bug(
         "a read that goes on receiving after its call has ended",
         "src/transport/incoming_chunk.cc",
         "if (!use) return;",
@@ -870,8 +882,8 @@ BUGS = [
     Bug(
         "eviction: a new object goes before one whose read has ended",
         "src/transfer/jobs/download.cc",
-        "if (fetch.long_read) expecting_more_",
-        "if (false) expecting_more_",
+        "if (fetch.long_read) request->node = fetch.node;",
+        "",
     ),
     Bug(
         "eviction: an object goes between two requests of its read",

@@ -13,13 +13,22 @@ constexpr size_t kMaxNamespacesTried = 4;
 // Finding that out takes a pass over all of the namespace's replicas.
 constexpr Duration kTrustAllBeingReadFor = 100ms;
 
-}  // namespace
-
 size_t PagesOfOtherPuts(const MemoryTier& memory, uint64_t mark, const Replica* arriving) {
   const auto found = memory.filling().find(mark);
   if (found == memory.filling().end()) return 0;
   const bool its_own = arriving != nullptr && !arriving->published() && arriving->mark() == mark;
   return found->second - (its_own ? arriving->pages : 0);
+}
+
+}  // namespace
+
+bool PutsGiveWayTo(const Replica& in_use, const Namespaces& namespaces, const MemoryTier& memory,
+                   const Replica* arriving) {
+  if (arriving == nullptr || arriving->mark() == in_use.mark()) return false;
+  const uint64_t mark = arriving->mark();
+  const uint64_t other_puts = namespaces.FootprintWith(mark, PagesOfOtherPuts(memory, mark, arriving)) -
+                              namespaces.FootprintWith(mark, 0);
+  return other_puts > namespaces.FootprintWith(in_use.mark(), 0);
 }
 
 EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespaces, const MemoryTier& memory,

@@ -14,8 +14,9 @@
 
 namespace rangewell::storage {
 
-// What a namespace's puts under way have, apart from `arriving`, which may be null.
-size_t PagesOfOtherPuts(const MemoryTier& memory, uint64_t mark, const Replica* arriving);
+// Whether the other puts under way in `arriving`'s namespace are larger than the whole of `in_use`'s.
+bool PutsGiveWayTo(const Replica& in_use, const Namespaces& namespaces, const MemoryTier& memory,
+                   const Replica* arriving);
 
 // As EvictionPolicy::ChooseVictim among all namespaces, and exactly that while there is only one. The pages
 // of `arriving`, which may be null, are not held against it, so that an object of any size can be put.

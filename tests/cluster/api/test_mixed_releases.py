@@ -49,4 +49,5 @@ def test_requests_with_one_id_count_as_one_read(start_pool) -> None:
         def hits() -> list[int]:
             return [each["hits"] for each in pool.status(PATIENCE)["namespaces"] if each["replicas"] == 2]
 
-        assert eventually(hits) == [2]
+        eventually(lambda: hits() >= [2])
+        assert hits() == [2]
