@@ -77,7 +77,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [review-of-changed-tests.md](review-of-changed-tests.md) | Whether each test that changed since 0.1.0 is as strict as before |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
 | [empty-ledgers.md](empty-ledgers.md) | A pool that nobody ordered destroys nothing |
-| [doubt.md](doubt.md) | Holding replicas that no log can vouch for: in the model, and not yet in the product |
+| [doubt.md](doubt.md) | Holding replicas that no log can vouch for: the model's rules, and what the product has of them |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
@@ -167,6 +167,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests fails while saves are under way (open)
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
+- [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*
 - [puts-busy-after-a-cut.md](bugs/puts-busy-after-a-cut.md): Puts were *busy* after the faults were over
 - [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns
 - [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas`
@@ -220,7 +221,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)
 - [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
-- [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices (open)
+- [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
 - [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace
 - [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process
@@ -449,7 +450,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
 - [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
-- [wrong-date-undoes-changes.md](bugs/wrong-date-undoes-changes.md): A wrong date at one start, and a restore, undo later changes (open)
+- [wrong-date-undoes-changes.md](bugs/wrong-date-undoes-changes.md): A wrong date at one start, and a restore, undo later changes
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
 - [never-computed-blocks-saved.md](bugs/never-computed-blocks-saved.md): vLLM's connector saved blocks that no step had computed
 - [decoder-saved-others-state.md](bugs/decoder-saved-others-state.md): A decoder saved a prefill engine's state under its own identity

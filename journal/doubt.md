@@ -1,6 +1,6 @@
 # In doubt, neither serve nor destroy
 
-**Nothing on this page is in the product.** These rules are only in the model, in `tests/model/planned.inc`. The product has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
+These rules are in the model, in `tests/model/planned.inc`. [Step 2 is in the product](#in-the-product), in a simpler form. The product also has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
 
 ```sh
 make test-model                                                   # the product's rules, and then the planned ones
@@ -16,9 +16,9 @@ A replica is either served or destroyed, so each doubt ends in a dead version or
 
 | | Story that records it | Step that mends it |
 | --- | --- | --- |
-| A wipe that the pool notices brings removed objects back | `AWipeThatThePoolNoticesStillUndoesARemoveWhoseWitnessesHaveRestarted` | 2a |
-| A wrong date and a restore undo later changes | `AWrongDateStillUndoesARemoveThatIsMadeAfterARestore` | 2b |
-| Three mishaps undo a remove | `ButItWronglyUndoesOneThatComesJustAfterAHandover` | 2b |
+| A wipe that the pool notices brings removed objects back | `AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted` | 2a |
+| A wrong date and a restore undo later changes | `AWrongDateUndoesNoRemoveThatIsMadeAfterARestore` | 2b |
+| Three mishaps undo a remove | `NorOneThatComesJustAfterAHandover` | 2b |
 | A disk that is left out is emptied | `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` | 3 |
 | One lost write costs an absent node a shard | `OneLostWriteStillCostsAnAbsentNodeTheWholeShard` | 4 |
 | A disk that missed nothing is not served after a wipe | `ADiskThatMissedNothingIsStillNotServedAfterAWipe` | 4 |
@@ -50,14 +50,6 @@ So if every keeper of the latest known entry has shown a mark that the log conta
 | `ReleaseHeld` | Held replicas are judged again | 10000139, held for ever |
 | `HeldNeedTombstones` | They come back only if every change since has left a tombstone for unnamed nodes | 10000073, dead |
 
-In the product:
-
-1. Give `Replica` a `held` bit that `FindPublished` and `VisitShard` respect, and that eviction prefers. Kept memory and labels need it too, with the two stamps for each shard. An older release must not take held replicas for live ones, so this needs a new version of both formats.
-2. Add `hold` beside `reset` in `ShardNews`, and decide it in `Tenure::Admit`. Add the time left of the lease, and the position at the last sync, to `ShardReport`.
-3. Add the gaps to `LogHead` and `Mark`. Marks name no nodes, so a gap counts the nodes that name themselves in its view (`has_this_node`) up to the view's size. The model uses names here, so try the counting there first.
-4. Add the two rules on witnesses to `Attachments::GatherWitnesses`.
-5. Add a command that closes the gaps, by which an operator accepts the risk, and name it in `status`. `forget` must not do that. The model has no such command.
-
 ### Step 2b: no order rests on the date
 
 An epoch is a counter with random low bits, so two ledgers never use the same one. The history says with which entries each epoch began. Two epochs are *ordered* if one began with the other, and stamps are compared only then.
@@ -67,10 +59,6 @@ An epoch is a counter with random low bits, so two ledgers never use the same on
 | `HoldUnordered` | A tombstone that is not ordered with a version of its key holds that version | 50000023, lost; 50000393, dead |
 | `HoldUncovered` | A node is held if some epoch never knew of its last sync, and did not have it on the roster throughout, by name or not | 10003725, dead |
 | `HoldIfForkTrimmed` | The same if that epoch's tombstones may have been trimmed | 10004078, dead |
-
-In the product, marks must then carry the history, with a mask of ancestors and one bit, "unnamed nodes were on the roster throughout", for each epoch. That is about 400 bytes for 16 epochs.
-**The model remembers every epoch, and the product 16.** A mark that is older than those counts as contained today, which again rests on the date. Keep an epoch for as long as an absent node or a tombstone is older, and count the loss of one as an overflow. That is not modelled.
-Epochs of `217af9ec` are Unix times, and can all count as ordered.
 
 Step 2 is safe without the others. With steps 3 and 4 left out, 12,000 runs gave no dead version: 532 lost a replica as today's product does, and 35 held one needlessly.
 
@@ -96,6 +84,29 @@ It costs what an absent node with disks costs: while a drive is away, changes lo
 
 **`BelieveDisks` must not come before `TombstonesInMarks`.** A tombstone that is only for a disk raises no floor, and with that order seeds 10000289 and 10000299 give dead versions.
 A log with damaged tombstones is simply treated as wiped. In the model every node has the latest 100 tombstones, or in a quarter of the runs 0 to 3. In the product a witness may have missed earlier entries, so it must be sent what it lacks, or say from where it is complete.
+
+## In the product
+
+Step 2 is in `meta/log/gaps` and `node/control/holds.h`. A model built it. The code says *members* for keepers, since a spare has a keeper too. **These departures were tried in the simulator, and not in the model:**
+
+| The model | The product | Why |
+| --- | --- | --- |
+| Each replica is held, and offered by itself | A shard holds what was put before the gap's epoch. It is released by an ordinary inventory | One field for each shard in labels and kept memory, so no new format. The price is that the node can take no copy of an older object |
+| A gap names its keepers | It counts the nodes whose marks put them in the view, or matches the sum of their incarnations | Names would cost 8 bytes for each node in each mark |
+| The keepers of the last two entries | Those of the last view, and of the one before if the last may not have counted | The same in the terms of views |
+| A fork holds only contested keys and uncovered nodes | A fork opens a gap that only an operator closes. Epochs keep their dates | No stamps of two histories need be compared. It holds more |
+| | It is no fork if every node of the lost history is still a member of the log's views | Changes have waited for them. Without this, `ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessThanALease` held its object |
+
+A server of `217af9ec` refuses a report with a nested field that it does not know, and its nodes repeat such fields of a mark. So each side says whether it knows gaps, and stored marks keep the new fields apart. A node of that release holds nothing, and serves what a later one held.
+The history is about 400 bytes for each shard and attachment, and is parsed only in a repair. Its cost in a takeover, and the one more atomic load in a read, were not measured.
+
+The testers' scripts for the noticed wipe and for both wrong dates show no harm. The one that recovers from a lost etcd also kills two of three nodes, so its survivor now holds all 60 objects: that is `ExcuseLostKeeper`, below. A copy of it that runs `rangewell forget witnesses` reads all 60.
+
+The product lacks three of the rules:
+
+- `OneWitness`. A remove would wait while no node is in touch, though the ledger is sound. `AWipeStillUndoesARemoveThatNoNodeWitnessed` shows the harm.
+- `NoticeRestore`. A restored log is trusted if no mark shows it to be behind, even by a server that saw the restore.
+- A history longer than 16 epochs. Older epochs count as contained, by their numbers. So do all before a mark that has no history: an older release's, or a label's in a pool of over 256 shards.
 
 ## The runs
 

@@ -13,8 +13,8 @@ Absent nodes were below the floor already, and members are above the new one. St
 
 It rests on epochs that keep up with the date. The simulator's did not, and with the fix the story still failed on 6 seeds of 8. It now asks for such epochs, as a real pool has them.
 
-**Still open,** if every tombstone since the restore was logged before the owner had synced all members. After a cold takeover a put or remove waits for that anyway, so it takes a warm one.
-`ButItWronglyUndoesOneThatComesJustAfterAHandover` records this. Two cures were rejected on paper:
+**That left a case open,** if every tombstone since the restore was logged before the owner had synced all members. After a cold takeover a put or remove waits for that anyway, so it takes a warm one.
+[Histories in the marks](../doubt.md#in-the-product) have since closed it: the holder's epoch is in no other history, so it holds its replicas. `NorOneThatComesJustAfterAHandover` failed without that. Two other cures were rejected on paper:
 
 | Cure | Why not |
 | --- | --- |

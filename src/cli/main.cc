@@ -263,7 +263,8 @@ class CommandLine {
                            [this] { return Forget(pool_, forget_); });
     forget
         ->add_option("ADDRESS", forget_.addresses,
-                     "As `status` shows them, or `absent` for every node that is away")
+                     "As `status` shows them, `absent` for every node that is away, or `witnesses` for those "
+                     "that held objects wait for")
         ->required()
         ->default_str("");
     forget->add_flag("--yes", forget_.yes, "Do not ask for confirmation");

@@ -288,13 +288,13 @@ void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options
 
 void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done) {
   const Result<HostAndPort> address = ParseAddress(process);
-  const bool absent = process == wire::kAbsentNodes;
-  if (!absent && !address.ok()) return Reject(address.status(), std::move(done));
+  const bool group = process == wire::kAbsentNodes || process == wire::kLostWitnesses;
+  if (!group && !address.ok()) return Reject(address.status(), std::move(done));
   const auto call = NewCall<Result<bool>>(
       Now() + Bounded(options.timeout),
       Status(Code::kTimeout, "not every meta server has answered. Ask again"), std::move(done));
   Launch(*context_, call, *context_->io_threads.front(), [&] {
-    return std::make_unique<ForgetOperation>(*context_, absent ? std::string(process) : address->ToString(),
+    return std::make_unique<ForgetOperation>(*context_, group ? std::string(process) : address->ToString(),
                                              options.dry_run, call);
   });
 }

@@ -214,7 +214,8 @@ Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
-  if (replica == nullptr) return {};
+  if (replica == nullptr || leases_.holds().Of(replica->key_hash(), replica->origin().stamp) != Holds::kFree)
+    return {};
   if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};

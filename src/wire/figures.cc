@@ -81,6 +81,15 @@ void TakeFigures(const Description& description, PoolStatus& status) {
                     "on it, and start the nodes.",
                     held));
   }
+  const auto holds = [](const auto& node) { return node.up() && node.heartbeat().held_shards() > 0; };
+  if (const auto holding = std::ranges::count_if(description.nodes(), holds)) {
+    status.advice.push_back(fmt::format(
+        "Objects on {} of the nodes are held, and not served, since the ledger may have lost their removes. "
+        "They are "
+        "served once the nodes that could tell are back. To serve them now, at the risk that removed objects "
+        "return, run `rangewell forget witnesses`.",
+        holding));
+  }
 }
 
 std::string FormatSeconds(double seconds) {

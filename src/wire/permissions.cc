@@ -71,10 +71,14 @@ constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
 constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
                                 Repeated(2, Nested(View::kServersFieldNumber, kServer))};
 constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
-                                Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView))};
+                                Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView)),
+                                Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
+                                Repeated(64, Nested(Mark::kGapsFieldNumber))};
+constexpr FieldLimit kHold[] = {Nested(Hold::kSyncedFieldNumber)};
 constexpr FieldLimit kShardReport[] = {
     Nested(ShardReport::kMarkFieldNumber, kMark), Nested(ShardReport::kSyncedFieldNumber),
-    Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber)};
+    Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber),
+    Nested(ShardReport::kHoldFieldNumber, kHold)};
 constexpr FieldLimit kShardReports[] = {
     Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
 constexpr FieldLimit kVote[] = {Bytes(Vote::kViewsFieldNumber, sizeof(uint64_t) * kMaxShards)};

@@ -748,6 +748,24 @@ BUGS = [
         "true",
     ),
     Bug(
+        "the log: a repair vouches for a node though no witness is back",
+        "src/meta/log/gaps.cc",
+        "if (view.size() == 0) continue;",
+        "if (epoch != 0) continue;",
+    ),
+    Bug(
+        "the log: two histories are ordered by their epochs",
+        "src/meta/log/gaps.cc",
+        "std::ranges::none_of(ends, has_every_change)",
+        "std::ranges::none_of(ends, has_every_change) && false",
+    ),
+    Bug(
+        "the log: a restart ends a hold",
+        "src/node/control/shard_state.cc",
+        "if (saved.has_hold()) hold_ = saved.hold();",
+        "",
+    ),
+    Bug(
         "the log: a repair does not raise the base",
         "src/meta/log/log_state.cc",
         "RaiseBase(wire::StampOf(mark->floor()));",
@@ -1026,7 +1044,7 @@ BUGS = [
     Bug(
         "disks: they are served before the standby has heard of them",
         "src/meta/shard.cc",
-        "tenure_.attachments()[node].from_disk ?",
+        "attachment.from_disk || attachment.hold ?",
         "false ?",
     ),
     Bug(

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/time.h"
 #include "cli/commands.h"
 #include "cli/confirm.h"
 #include "cli/connect.h"
+#include "wire/absent_nodes.h"
 
 namespace rangewell::cli {
 
@@ -25,10 +28,14 @@ Status Forget(const PoolOptions& pool, const ForgetCommand& command) {
     }
   }
   if (!known.empty() && !command.yes) {
-    const std::string question = fmt::format(
-        "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n"
-        "Declare {} dead?",
-        fmt::join(known, ", "));
+    const auto witnesses = std::ranges::count(known, wire::kLostWitnesses);
+    std::string question;
+    if (witnesses > 0)
+      question += "Held objects will be served, also any whose removes the ledger has lost.\n";
+    if (witnesses < std::ssize(known))
+      question +=
+          "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n";
+    question += fmt::format("Declare {} dead?", fmt::join(known, ", "));
     if (Status confirmed = Confirm(question, "nothing was forgotten"); !confirmed.ok()) return confirmed;
   }
   for (const std::string& address : known) {

@@ -91,6 +91,7 @@ std::optional<Admission::Ticket> Admission::Join(Queue& queue, uint64_t bytes, D
   const Duration longest_wait =
       FromSeconds(starved ? limit : std::max(limit, kRoomAboveUnqueued * Seconds(queue.unqueued_wait)));
   queue.share_refused *= 1 - kWeightOfOneCall;
+  if (queue.calls == 0 && now >= queue.advanced + kOverloadLasts) queue.typical_wait = {};
   queue.Advance(now);
   // The prediction is believed only if the calls that have just finished bear it out.
   if (queue.calls >= kAlwaysAdmitted && queue.typical_wait > longest_wait / 2 &&

@@ -9,6 +9,19 @@ constexpr int kEpochsRemembered = 16;
 
 }  // namespace
 
+LogState LogState::Of(const wire::Mark& mark) {
+  LogState log;
+  if (!log.head.ParseFromString(mark.history()) || log.head.history().empty()) {  // As from an older release.
+    log.head.Clear();
+    log.head.add_history();
+    log.head.set_forgotten_epoch(std::max<uint64_t>(mark.position().epoch(), 1) - 1);
+  }
+  *log.head.mutable_history()->rbegin() = mark.position();
+  *log.head.mutable_views() = mark.views();
+  *log.head.mutable_gaps() = mark.gaps();
+  return log;
+}
+
 const NodeList::Members& LogState::Nodes(uint64_t list) const {
   static const NodeList::Members none;
   return list != 0 ? lists.at(list)->members : none;
@@ -42,13 +55,32 @@ void LogState::RaiseBase(Stamp to) {
   RaiseFloor(to);
 }
 
+bool LogState::HasUnnamed() const {
+  return std::ranges::count(head.views(), 0, &wire::View::members) > 0 ||
+         std::ranges::any_of(head.absences(),
+                             [](const auto& each) { return each.nodes() == 0 && !each.forgotten(); });
+}
+
+wire::Mark LogState::DescribePast() const {
+  wire::Mark mark;
+  wire::LogHead past;
+  *past.mutable_history() = head.history();
+  past.set_forgotten_epoch(head.forgotten_epoch());
+  mark.set_history(past.SerializeAsString());
+  *mark.mutable_gaps() = head.gaps();
+  return mark;
+}
+
+bool LogState::Has(const wire::Position& entry) const {
+  if (entry.term() == 0) return true;
+  const auto last = std::ranges::find(head.history(), entry.term(), &wire::Position::term);
+  return last != head.history().end() ? last->index() >= entry.index()
+                                      : entry.epoch() <= head.forgotten_epoch();
+}
+
 bool LogState::Contains(const wire::Mark& mark) const {
-  const wire::Position& marked = mark.position();
-  if (marked.term() == 0) return true;
   if (wire::StampOf(mark.floor()) > floor()) return false;
-  const auto last = std::ranges::find(head.history(), marked.term(), &wire::Position::term);
-  return last != head.history().end() ? last->index() >= marked.index()
-                                      : marked.epoch() <= head.forgotten_epoch();
+  return Has(mark.position());
 }
 
 void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) {
@@ -59,14 +91,20 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
   });
   uint64_t latest_lost = 0;
   auto& history = *head.mutable_history();
+  uint64_t forgotten_epoch = head.forgotten_epoch();
+  const auto learn = [&](const wire::Position& entry) {
+    const auto last = std::ranges::find(history, entry.term(), &wire::Position::term);
+    if (last == history.end()) {
+      *history.Add() = entry;
+    } else {
+      last->set_index(std::max(last->index(), entry.index()));
+    }
+  };
   for (const wire::Mark* mark : by_age) {
     if (Contains(*mark)) continue;
-    const auto last = std::ranges::find(history, mark->position().term(), &wire::Position::term);
-    if (last == history.end()) {
-      *history.Add() = mark->position();
-    } else {
-      last->set_index(std::max(last->index(), mark->position().index()));
-    }
+    const LogState known = Of(*mark);
+    std::ranges::for_each(known.head.history(), learn);
+    forgotten_epoch = std::max(forgotten_epoch, known.head.forgotten_epoch());
     // The log's own tombstones are all there, so only those that it has lost cost any node its shard.
     RaiseBase(wire::StampOf(mark->floor()));
     // A view that a later epoch's mark lacks was retired. Few nodes still name it, so it could not close
@@ -82,8 +120,8 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
       }
     }
   }
-  // That mark stands for the epochs before it too, which a node that has been away may yet name.
-  if (latest_lost > head.forgotten_epoch()) head.set_forgotten_epoch(latest_lost - 1);
+  // A node that has been away may yet name the epochs that those marks have forgotten.
+  head.set_forgotten_epoch(forgotten_epoch);
   // A backup has those too, but only as far as they had got.
   const auto forgotten = [&](const wire::Position& last) { return last.epoch() <= head.forgotten_epoch(); };
   history.erase(std::ranges::remove_if(history, forgotten).begin(), history.end());

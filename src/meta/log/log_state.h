@@ -10,6 +10,9 @@
 namespace rangewell::meta {
 
 struct LogState {
+  // As far as the mark tells: its history, its gaps, and its views without their members.
+  static LogState Of(const wire::Mark& mark);
+
   // The id 0 stands for the nodes that nobody can name, and gives none.
   const NodeList::Members& Nodes(uint64_t list) const;
   uint64_t Keep(const NodeListPtr& list);
@@ -19,9 +22,13 @@ struct LogState {
   Stamp base() const { return wire::StampOf(head.base()); }
   Stamp floor() const { return wire::StampOf(head.floor()); }
   Stamp oldest_label() const;  // That is believed, if it has a checkpoint.
+  bool HasUnnamed() const;     // Whether changes leave tombstones for nodes that nobody can name.
   void RaiseFloor(Stamp to);
   void RaiseBase(Stamp to);
 
+  wire::Mark DescribePast() const;  // Only its history and its gaps.
+  // Only where the history has been forgotten does this go by the epochs' numbers.
+  bool Has(const wire::Position& entry) const;
   // False if the node that has this mark knows of an entry that the log has lost.
   bool Contains(const wire::Mark& mark) const;
   // Makes a log that cannot be trusted safe to go on with. It keeps all that nodes hold which missed nothing.

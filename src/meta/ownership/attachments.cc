@@ -1,7 +1,10 @@
 #include "meta/ownership/attachments.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
+#include "meta/log/gaps.h"
 
 namespace rangewell::meta {
 namespace {
@@ -48,6 +51,7 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
   if (attachment.state == Attachment::kDetached || attachment.state == Attachment::kToReset) {
     news().set_epoch(log_.epoch());
     news().set_term(log_.term());
+    news().set_knows_gaps(true);
     news().set_reset(attachment.state == Attachment::kToReset);
     attachment = {.state = Attachment::kAsked,
                   .serial = ++services_.last_attachment,
@@ -76,6 +80,12 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     AskForInventory(attachment, news());
     attachment.state = Attachment::kListing;
   }
+  const auto verdict = attachment.hold ? VerdictOn(*attachment.hold, log_.draft()) : wire::Hold::KEEP;
+  if (verdict != wire::Hold::KEEP && (attachment.state == Attachment::kSynced || news().has_list_from())) {
+    news().set_verdict(verdict);
+    if (verdict == wire::Hold::RELEASE)
+      attachment.synced = std::min(attachment.synced, wire::StampOf(attachment.hold->synced()));
+  }
   attachment.granted = node.heartbeat_at;
   attachment.state == Attachment::kSynced ? heartbeat.add_leased(log_.shard())
                                           : heartbeat.add_extended(log_.shard());
@@ -84,6 +94,7 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
 void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
   const Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
   wire::SetStamp(news.mutable_list_from(), base);
+  news.set_doubted_before(DoubtedBefore(log_.draft().head));
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
   attachment.synced = std::max(attachment.synced, base);
   if (!attachment.memory_synced) return;
@@ -99,13 +110,14 @@ bool Attachments::MayList(const Attachment& attachment) const {
   const LogState& log = log_.draft();
   return tombstones_.loaded() ||
          (attachment.synced >= log.floor() && attachment.synced.epoch >= log.head.trusted_from() &&
-          !attachment.has_prepared && !attachment.from_disk);
+          !attachment.has_prepared && !attachment.from_disk && !attachment.hold);
 }
 
 void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const {
   const LogState& log = log_.landed();
   *mark.mutable_position() = log.position();
   *mark.mutable_floor() = log.head.floor();
+  if (attachment.knows_gaps && attachment.mark_sent < past_changed_at_) mark.MergeFrom(past_);
   if (std::exchange(attachment.mark_sent, log.position().index()) >= views_changed_at_) return;
   for (const wire::View& view : log.head.views()) {
     wire::View& marked = *mark.add_views() = view;
@@ -119,6 +131,9 @@ void Attachments::EntryLanded() {
   std::vector<uint64_t> views;
   for (const wire::View& view : log_.landed().head.views()) views.push_back(wire::TagOf(view));
   if (std::exchange(marked_views_, views) != views) views_changed_at_ = log_.landed().position().index();
+  if (!past_.history().empty() && past_.gaps_size() == log_.landed().head.gaps_size()) return;
+  past_ = log_.landed().DescribePast();
+  past_changed_at_ = log_.landed().position().index();
 }
 
 bool Attachments::GatherWitnesses(size_t needed, size_t more) {
@@ -139,7 +154,23 @@ bool Attachments::GatherWitnesses(size_t needed, size_t more) {
       next_witness_ = node + 1;  // It is slow, so later entries begin with others.
     }
   }
-  return witnesses >= std::min(needed, reported);
+  return witnesses >= std::min(needed, reported) && GatherMember();
+}
+
+bool Attachments::GatherMember() {
+  const uint64_t index = log_.landed().position().index();
+  auto in_touch = LatestMembersOf(log_.counted()) | std::views::filter([&](const NodeList::Member& member) {
+                    return StateOf(member.node) >= Attachment::kReported &&
+                           services_.roster[member.node].incarnation() == member.incarnation;
+                  }) |
+                  std::views::transform(&NodeList::Member::node);
+  if (in_touch.empty() ||
+      std::ranges::any_of(in_touch, [&](NodeId node) { return by_node_[node].mark_held >= index; }))
+    return true;
+  for (const NodeId node : in_touch) {
+    if (by_node_[node].mark_sent < index) services_.heartbeat_soon(node);
+  }
+  return false;
 }
 
 }  // namespace rangewell::meta

@@ -23,7 +23,7 @@ struct Attachment {
   };
 
   State state = kDetached;
-  // These seven are as it reported them.
+  // These nine are as it reported them.
   bool empty = false;
   uint64_t emptied_in = 0;
   bool has_prepared = false;
@@ -31,7 +31,9 @@ struct Attachment {
   bool from_disk = false;
   std::optional<Stamp> memory_synced = {};
   std::optional<Stamp> label = Stamp();  // Until it has said, its disks may be of any age.
-  bool leased = false;                   // It has said that it has a lease from this attachment.
+  std::optional<wire::Hold> hold = {};
+  bool knows_gaps = false;
+  bool leased = false;  // It has said that it has a lease from this attachment.
   // It gave up its leases while it was attached. Having accepted this epoch, and forgotten its view, it can
   // get another only by being attached again.
   bool resigned = false;
@@ -47,6 +49,9 @@ struct Attachment {
   uint64_t view_held = 0;
   int broken_off = 0;  // Earlier attachments in a row that ended while it might hold any key.
   bool on_trial = false;
+
+  // It could not serve a copy of what was put then.
+  bool Holds(Stamp put) const { return hold && put.epoch < hold->before(); }
 };
 
 class Attachments {
@@ -77,7 +82,7 @@ class Attachments {
   void NoteResignation(NodeId node) { (*this)[node].resigned = StateOf(node) >= Attachment::kReported; }
 
   // Asks up to `more` nodes that have not been asked to take the mark of the entry that has landed. Says
-  // whether `needed` of them have it, or all if they are fewer.
+  // whether `needed` of them have it, or all if they are fewer, and a member too if one is in touch.
   bool GatherWitnesses(size_t needed, size_t more);
   void EntryLanded();
 
@@ -86,6 +91,7 @@ class Attachments {
   void AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const;
   void AskForInventory(Attachment& attachment, wire::ShardNews& news) const;
   bool MayList(const Attachment& attachment) const;
+  bool GatherMember();
 
   Services& services_;
   ShardLog& log_;
@@ -95,6 +101,8 @@ class Attachments {
   size_t next_witness_ = 0;
   std::vector<uint64_t> marked_views_;  // The tags of those in the entry that has landed,
   uint64_t views_changed_at_ = 1;       // and the index since which they have been the same.
+  wire::Mark past_;                     // The same for its history and its gaps, which only close.
+  uint64_t past_changed_at_ = 1;
 };
 
 }  // namespace rangewell::meta

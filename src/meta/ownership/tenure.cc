@@ -59,6 +59,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   Attachment& attachment = attachments_[node.id];
   if (report.term() != term() || attachment.state == Attachment::kDetached) return true;
   const auto label = report.has_label() ? std::optional(wire::StampOf(report.label())) : std::nullopt;
+  const auto hold = report.has_hold() ? std::optional(report.hold()) : std::nullopt;
   switch (report.kind()) {
     case wire::ShardReport::SUPERSEDED:
       return false;
@@ -73,6 +74,8 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.from_disk = report.from_disk();
       if (report.has_memory_synced()) attachment.memory_synced = wire::StampOf(report.memory_synced());
       attachment.label = label;
+      attachment.hold = hold;
+      attachment.knows_gaps = report.knows_gaps();
       attachment.empty = report.empty();
       attachment.emptied_in = report.emptied_in();
       if (phase_ == Phase::kAttaching) {
@@ -86,6 +89,8 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       break;
     default:
       attachment.label = label;
+      if (hold && !attachment.hold) attachment.emptied_in = epoch();
+      attachment.hold = hold;
       attachment.mark_held = report.mark_held();
       attachment.leased = attachment.state >= Attachment::kReported && report.view_held() != 0;
       attachment.view_held = std::max(attachment.view_held, report.view_held());
@@ -97,6 +102,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
 
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   views_.NoteMark(node.id, report.mark());
+  gaps_.NoteMark(node.incarnation(), report.mark());
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
   if (report.from_disk() && !report.has_memory_synced()) {
@@ -182,6 +188,18 @@ bool Tenure::IsWholeFor(const Index* index, const LogState& log) const {
              0;
 }
 
+// Whether each node that has followed another history is still a member here, so that changes have waited for
+// it.
+bool Tenure::HasAwaitedLostMarks(const LogState& log) const {
+  return std::ranges::all_of(reports_, [&](const auto& report) {
+    const NodeList::Member run{report.first, services_.roster[report.first].incarnation()};
+    return log.Has(report.second.mark().position()) ||
+           std::ranges::any_of(log.head.views(), [&](const wire::View& view) {
+             return std::ranges::binary_search(log.Nodes(view.members()), run);
+           });
+  });
+}
+
 void Tenure::JudgeLog() {
   LogState log = found_.log.value_or(LogState());
   std::vector<const wire::Mark*> marks;
@@ -217,6 +235,7 @@ void Tenure::JudgeLog() {
     services_.membership.ComplainOfLostLogs();
     ++services_.stats.log_repairs;
     if (found_.damaged) log.RaiseBase(log.floor());
+    OpenGaps(log, marks, epoch(), HasAwaitedLostMarks(log));
     log.Repair(marks, epoch());
   }
 

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "meta/log/gaps.h"
 #include "meta/ownership/checkpoints.h"
 #include "meta/ownership/views.h"
 
@@ -53,6 +54,7 @@ class Tenure {
   void Advance();
   bool HeardEveryone() const;
   bool IsWholeFor(const Index* index, const LogState& log) const;
+  bool HasAwaitedLostMarks(const LogState& log) const;
   void JudgeLog();
   void Admit(const NodeInfo& node, const wire::ShardReport& report);
   void NoteKnown(NodeId node);
@@ -68,6 +70,7 @@ class Tenure {
   Attachments attachments_{services_, log_, tombstones_};
   Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
   Checkpoints checkpoints_{services_, log_, attachments_, views_};
+  Gaps gaps_{log_};
   std::shared_ptr<Index> index_;
 
   // These two last until the log has been judged.

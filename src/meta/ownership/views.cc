@@ -16,12 +16,6 @@ constexpr int kViewsWithoutPause = 4;
 constexpr Duration kLogProgressEvery = 1min;
 constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
 
-bool HasUnnamed(const wire::LogHead& head) {
-  return std::ranges::count(head.views(), 0, &wire::View::members) > 0 ||
-         std::ranges::any_of(head.absences(),
-                             [](const auto& each) { return each.nodes() == 0 && !each.forgotten(); });
-}
-
 // False if some cannot be named.
 bool AllMembers(const LogState& log, const std::function<bool(NodeId)>& passes) {
   return std::ranges::all_of(log.head.views(), [&](const wire::View& view) {
@@ -107,7 +101,7 @@ void Views::Changed() {
 // One that the draft has struck off will soon get no tombstones.
 bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
   const wire::LogHead& head = log_.draft().head;
-  const bool among_unnamed = HasUnnamed(head) && synced >= wire::StampOf(head.unnamed_from());
+  const bool among_unnamed = log_.draft().HasUnnamed() && synced >= wire::StampOf(head.unnamed_from());
   // A log that has been repaired since its last lease may be a backup, which names the run before it.
   if (among_unnamed && synced.epoch < head.trusted_from() && PlaceOf(node.id) != kStranger &&
       node.IsKnownToFollow(places_[node.id].incarnation))
@@ -194,6 +188,8 @@ bool Views::Propose() {
   wire::View& view = *log.head.add_views();
   *view.mutable_id() = log.position();
   view.set_size(static_cast<uint32_t>(members.size()));
+  for (const NodeList::Member& member : members)
+    view.set_sum_of_runs(view.sum_of_runs() + member.incarnation);
   view.set_members(log.Keep(services_.lists.Make(std::move(members))));
   view.set_outage_limit_s(outage_limit);
   wire::View::Server& self = *view.add_servers();
@@ -384,6 +380,7 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
 }
 
 bool Views::Names(const std::string& address) const {
+  if (address == wire::kLostWitnesses) return !log_.draft().head.gaps().empty();
   if (address == wire::kAbsentNodes)
     return !std::ranges::all_of(log_.draft().head.absences(), &wire::LogHead::Absence::forgotten);
   const auto node_there = [&](const NodeInfo& node) {
@@ -397,6 +394,10 @@ bool Views::Names(const std::string& address) const {
 }
 
 bool Views::Forget(const std::string& address) {
+  if (address == wire::kLostWitnesses) {
+    if (Names(address)) log_.Amend().head.clear_gaps();
+    return true;
+  }
   const bool absent = address == wire::kAbsentNodes;
   ForgetNodes([&](NodeId node) {
     return absent ? PlaceOf(node) == kAbsent : services_.roster[node].address() == address;
@@ -447,6 +448,11 @@ bool Views::ForgetUnnamed() {
   };
   if (std::ranges::any_of(services_.roster.nodes(), holds_disks)) return true;
   if (unnamed_ != kAbsent) return true;
+  // So do held replicas, whose nodes are not absent.
+  if (std::ranges::any_of(attachments_.all(), [](const Attachment& each) {
+        return each.state >= Attachment::kReported && each.hold;
+      }))
+    return true;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
     if (attachments_.StateOf(node) >= Attachment::kReported &&
         (PlaceOf(node) == kStranger || IsForgotten(node)))
@@ -497,7 +503,7 @@ void Views::DropForgotten() {
 
 // From now on changes leave no tombstones for a node that the log does not name.
 void Views::ShutOutStrangers() {
-  if (!HasUnnamed(log_.draft().head))
+  if (!log_.draft().HasUnnamed())
     wire::SetStamp(log_.Amend().head.mutable_unnamed_from(), StampAt(log_.epoch(), services_.loop.Now()));
 }
 

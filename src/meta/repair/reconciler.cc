@@ -197,10 +197,10 @@ RepairQueue::Outcome Reconciler::TryRepair(Entry& entry) {
   replica_sets_.Update(entry);
   const std::vector<NodeInfo*> counted = Counted(entry);
   if (CountDomains(counted) < entry.wanted() && services_.loop.Now() >= RepairDueAt(entry)) {
-    if (!HasRoomFor(catalog_, entry.size, counted)) return kNoRoom;
-    const NodeInfo* target = ChooseRepairTarget(catalog_, entry.size, counted, entry.repair_ticket->issued);
+    if (!HasRoomFor(catalog_, entry, counted)) return kNoRoom;
+    const NodeInfo* target = ChooseRepairTarget(catalog_, entry, counted, entry.repair_ticket->issued);
     // A doubted node may be busy for ever, and the objects behind this one need not wait.
-    if (target == nullptr) return OnlyDoubtedNodesSuit(catalog_, entry.size, counted) ? kNoRoom : kBusy;
+    if (target == nullptr) return OnlyDoubtedNodesSuit(catalog_, entry, counted) ? kNoRoom : kBusy;
     OrderRepair(entry, target->id);
   }
   Review(entry);
@@ -283,7 +283,7 @@ bool Reconciler::UnderReplicated(const Entry& entry) const {
 bool Reconciler::Stranded(const Entry& entry) const {
   std::vector<NodeInfo*> counted = Counted(entry);
   if (entry.phase != Entry::kLive || CountDomains(counted) >= entry.wanted()) return false;
-  return !HasRoomFor(catalog_, entry.size, counted);
+  return !HasRoomFor(catalog_, entry, counted);
 }
 
 }  // namespace rangewell::meta

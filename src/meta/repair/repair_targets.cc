@@ -32,43 +32,48 @@ Fit NextFitOn(const NodeInfo& node, uint64_t size, Time now) {
   return node.doubted(now) ? std::max(fit, Fit::kDoubtful) : fit;
 }
 
-bool Suits(const Catalog& catalog, const NodeInfo& node, uint64_t size,
+bool CouldServe(const Catalog& catalog, const NodeInfo& node, const Entry& entry) {
+  return catalog.attached(node.id) && !catalog.tenure().attachments()[node.id].Holds(entry.origin.stamp);
+}
+
+bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
            const std::vector<NodeInfo*>& beside) {
   const auto same_domain = [&](const NodeInfo* other) {
     return other->heartbeat.domain() == node.heartbeat.domain();
   };
-  return FitOn(node, size, 0) != Fit::kNone && CanTake(node, size) && catalog.attached(node.id) &&
-         std::ranges::none_of(beside, same_domain);
+  return FitOn(node, entry.size, 0) != Fit::kNone && CanTake(node, entry.size) &&
+         CouldServe(catalog, node, entry) && std::ranges::none_of(beside, same_domain);
 }
 
 }  // namespace
 
-bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {
+bool HasRoomFor(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {
   return std::ranges::any_of(catalog.services().roster.nodes(),
-                             [&](const NodeInfo& node) { return Suits(catalog, node, size, beside); });
+                             [&](const NodeInfo& node) { return Suits(catalog, node, entry, beside); });
 }
 
-bool OnlyDoubtedNodesSuit(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {
+bool OnlyDoubtedNodesSuit(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {
   return std::ranges::none_of(catalog.services().roster.nodes(), [&](const NodeInfo& node) {
-    return !node.doubted(catalog.services().loop.Now()) && Suits(catalog, node, size, beside);
+    return !node.doubted(catalog.services().loop.Now()) && Suits(catalog, node, entry, beside);
   });
 }
 
 // A long queue is at first no reason to take a worse fit. It may be the sources that are slow, and the other
 // nodes would fill up while an empty one waited.
-NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside,
+NodeInfo* ChooseRepairTarget(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside,
                              Time waiting_since) {
   Services& services = catalog.services();
   const Time now = services.loop.Now();
+  const uint64_t size = entry.size;
   Fit best = Fit::kNone;
   for (const NodeInfo& node : services.roster.nodes()) {
-    if (Suits(catalog, node, size, beside)) best = std::min(best, NextFitOn(node, size, now));
+    if (Suits(catalog, node, entry, beside)) best = std::min(best, NextFitOn(node, size, now));
     if (best == Fit::kAmple) break;
   }
   if (best == Fit::kNone) return nullptr;
   const auto choose = [&](const auto& wanted) {
     const auto allowed = [&](const NodeInfo& node) {
-      return wanted(node) && catalog.attached(node.id) && node.repairs < kMaxRepairsPerNode;
+      return wanted(node) && CouldServe(catalog, node, entry) && node.repairs < kMaxRepairsPerNode;
     };
     const auto chosen = ChooseNodes(services.loop, services.roster, services.membership.map().members_size(),
                                     {.size = size, .count = 1, .beside = beside, .allowed = allowed});

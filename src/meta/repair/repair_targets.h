@@ -6,13 +6,13 @@
 namespace rangewell::meta {
 
 // Whether some node, in another failure domain than those `beside`, has room for a copy.
-bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside);
+bool HasRoomFor(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside);
 
 // Null if there is no room, or if the nodes that suit best have enough to do for now. After
 // kRepairPatience, any node with room will do.
-NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside,
+NodeInfo* ChooseRepairTarget(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside,
                              Time waiting_since);
 
-bool OnlyDoubtedNodesSuit(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside);
+bool OnlyDoubtedNodesSuit(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside);
 
 }  // namespace rangewell::meta

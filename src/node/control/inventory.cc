@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "node/control/held_replicas.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -35,6 +36,11 @@ void Describe(const Replica& replica, Time now, wire::Inventory::Item& item) {
 
 void Describe(const Relay::Options& relay, wire::Inventory::Item& item) {
   Name(item, relay.key, relay.version, wire::Inventory::RELAY).set_relay_depth(relay.depth);
+}
+
+// Until it is prepared, a replica is its writer's, and no owner's concern.
+bool IsListed(Store& store, const Replica& replica) {
+  return replica.stage >= Stage::kPrepared && StandingOf(store, replica) != Holds::kHeld;
 }
 
 }  // namespace
@@ -89,12 +95,11 @@ const wire::Message* InventoryStream::Next(Store& store, size_t shard_count, Tim
   return &message_;
 }
 
-void InventoryStream::ListReplicas(const Store& store, size_t budget, Time now) {
+void InventoryStream::ListReplicas(Store& store, size_t budget, Time now) {
   auto& items = *message_.mutable_inventory()->mutable_items();
   int count = 0;
   const auto add = [&](const Replica& replica) {
-    // Until it is prepared, a replica is its writer's, and no owner's concern.
-    if (replica.stage < Stage::kPrepared) return;
+    if (!IsListed(store, replica)) return;
     Describe(replica, now, count < items.size() ? items[count] : *items.Add());
     ++count;
   };
@@ -114,8 +119,7 @@ wire::Message AnswerSendItem(Store& store, const std::string& key, const Version
   wire::Message answer;
   wire::Response& response = *answer.mutable_response();
   store.Visit(version, [&](const Replica& replica) {
-    if (replica.stage >= Stage::kPrepared && replica.key() == key)
-      Describe(replica, now, *response.mutable_item());
+    if (IsListed(store, replica) && replica.key() == key) Describe(replica, now, *response.mutable_item());
   });
   const auto relay = store.relays().Peek(version);
   if (!response.has_item() && relay && relay->options().key == key)

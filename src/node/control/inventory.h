@@ -22,7 +22,7 @@ class InventoryStream {
 
  private:
   const wire::Message* Next(Store& store, size_t shard_count, Time now);
-  void ListReplicas(const Store& store, size_t budget, Time now);
+  void ListReplicas(Store& store, size_t budget, Time now);
 
   std::map<uint32_t, uint64_t> listing_;  // The term of each shard in the pass that is under way.
   std::map<uint32_t, uint64_t> waiting_;

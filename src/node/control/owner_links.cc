@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "node/control/held_replicas.h"
 #include "node/serve/short_requests.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
@@ -125,6 +126,7 @@ void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
 
 // A node that has no pool yet may have replicas from its drives.
 void OwnerLinks::SetLeases() {
+  store_.leases().holds().Set(shards_.ListHolds());
   store_.leases().Set(disk_labels_ && shards_.size() == 0 ? std::vector{kLongAgo} : shards_.LeaseEnds());
 }
 
@@ -267,6 +269,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
     heartbeat.set_disks_shard_count(found->shards_size());
   }
   if (disk_labels_) heartbeat.set_held_replicas(disk_labels_->held_replicas());
+  heartbeat.set_held_shards(static_cast<uint32_t>(shards_.CountHolds()));
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
   heartbeat.set_choosing(choosing_);
   heartbeat.set_stance_to(link.told.first);
@@ -425,12 +428,45 @@ void OwnerLinks::HandleShards(Link& link) {
     }
   }
   JudgeDisks(effects);
+  FollowHolds(effects);
   FollowClock(link);
   for (const uint32_t shard : effects.recovered) store_.ObserveRecovery(shard);
   SetLeases();
   SendReports(std::move(effects.reports));
   if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
     link.channel->Send(*first);
+  if (effects.must_list_again)
+    link.redial->Set(now, [this, &link] { Redial(link, "reconnecting, to have held objects judged"); });
+}
+
+void OwnerLinks::FollowHolds(const ShardTable::Effects& effects) {
+  if (!effects.dropped_before.empty()) {
+    spdlog::warn(
+        "dropping what was held of {} shards, since the pool no longer knows which changes it has missed",
+        effects.dropped_before.size());
+  }
+  for (const auto& [shard, epoch] : effects.dropped_before) {
+    for (const Holding& holding : store_.ListShard(shard)) {
+      if (holding.stage >= Stage::kPrepared && holding.origin.stamp.epoch < epoch)
+        Drop(holding.key, holding.version);
+    }
+  }
+  // No owner would hear of these puts, to finish them.
+  for (const uint32_t shard : effects.newly_held) {
+    for (const Holding& holding : store_.ListShard(shard)) {
+      if (holding.stage == Stage::kPrepared && holding.origin.stamp.epoch < shards_.ListHolds()[shard].before)
+        Drop(holding.key, holding.version);
+    }
+  }
+  shards_.EndEmptyHolds([&](uint32_t shard, uint64_t epoch, Version& from) {
+    return MayHaveOlder(store_, shard, epoch, from, kReplicasPerSweep);
+  });
+  if (!effects.newly_held.empty() && shards_.CountHolds() > 0) {
+    spdlog::warn(
+        "holding the objects of {} shards, since the ledger may have lost their removes. See `rangewell "
+        "status`",
+        shards_.CountHolds());
+  }
 }
 
 void OwnerLinks::JudgeDisks(const ShardTable::Effects& effects) {

@@ -89,6 +89,7 @@ class OwnerLinks {
   void Drop(const std::string& key, const Version& version);
   void HandleShards(Link& link);
   void JudgeDisks(const ShardTable::Effects& effects);
+  void FollowHolds(const ShardTable::Effects& effects);
   void FollowClock(const Link& link);
   std::vector<Link*> SendLosses();  // Says to whom.
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);

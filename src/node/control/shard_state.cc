@@ -5,6 +5,7 @@
 
 #include "base/limits.h"
 #include "wire/fields.h"
+#include "wire/marks.h"
 
 namespace rangewell::node {
 namespace {
@@ -24,6 +25,8 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       from_disk_(saved.from_disk()),
       mark_(saved.mark()) {
   if (saved.has_memory_synced()) memory_synced_ = wire::StampOf(saved.memory_synced());
+  mark_.MergeFrom(saved.past());
+  if (saved.has_hold()) hold_ = saved.hold();
 }
 
 kept::Shard ShardState::Save() const {
@@ -38,6 +41,8 @@ kept::Shard ShardState::Save() const {
   saved.set_from_disk(from_disk_);
   if (memory_synced_) wire::SetStamp(saved.mutable_memory_synced(), *memory_synced_);
   *saved.mutable_mark() = mark_;
+  *saved.mutable_past() = wire::TakePastFrom(*saved.mutable_mark());
+  if (hold_) *saved.mutable_hold() = *hold_;
   return saved;
 }
 
@@ -61,9 +66,10 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     term_ = news.term();
     offered_view_ = held_view_ = 0;
     synced_at_ = kLongAgo;
-    unreported_ = false;
+    unreported_ = offered_ = false;
     if (news.reset()) {
       listed_ = false;
+      hold_.reset();
       memory_synced_.reset();
       emptied_in_ = epoch_;
       view_ = 0;
@@ -77,6 +83,10 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     report.set_emptied_in(emptied_in_);
     wire::SetStamp(report.mutable_synced(), synced_);
     *report.mutable_mark() = mark_;
+    report.set_knows_gaps(true);
+    owner_knows_gaps_ = news.knows_gaps();
+    if (!owner_knows_gaps_) wire::TakePastFrom(*report.mutable_mark());
+    if (hold_ && owner_knows_gaps_) *report.mutable_hold() = *hold_;
   }
   return report;
 }
@@ -97,11 +107,16 @@ void ShardState::TakeNews(const wire::ShardNews& news) {
   if (!news.has_mark()) return;
   wire::Mark before = std::exchange(mark_, news.mark());
   unreported_ = true;
+  if (mark_.history().empty() && mark_.position().term() == before.position().term()) {
+    mark_.mutable_history()->swap(*before.mutable_history());
+    *mark_.mutable_gaps() = before.gaps();
+  }
+  for (wire::Gap& gap : *mark_.mutable_gaps())
+    gap.set_has_this_node(wire::ShowsMembership(before, gap.view()));
   if (mark_.views().empty()) return mark_.mutable_views()->Swap(before.mutable_views());
   // An owner that has a view only from marks does not know its members.
-  for (const wire::View& known : before.views()) {
-    const auto same = std::ranges::find(*mark_.mutable_views(), wire::TagOf(known), wire::TagOf);
-    if (known.has_this_node() && same != mark_.mutable_views()->end()) same->set_has_this_node(true);
+  for (wire::View& view : *mark_.mutable_views()) {
+    if (wire::ShowsMembership(before, wire::TagOf(view))) view.set_has_this_node(true);
   }
 }
 
@@ -111,6 +126,7 @@ void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   synced_ = last_lease_ = {epoch_, owner_clock_ns};
   from_disk_ = false;
   memory_synced_.reset();
+  if (offered_) EndHold();
 }
 
 void ShardState::ExtendLease(Time asked, Time now) {
@@ -136,19 +152,48 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
   report.set_mark_held(mark_.position().term() == term_ ? mark_.position().index() : 0);
   if (label_) wire::SetStamp(report.mutable_label(), *label_);
   report.set_view_held(held_view_);
+  if (hold_ && owner_knows_gaps_) *report.mutable_hold() = *hold_;
   return report;
 }
 
 bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
-  const bool was_away = std::exchange(listed_, true) && now >= lease_ends();
+  was_away_ = std::exchange(listed_, true) && now >= lease_ends();
   const auto catch_up = [&](Stamp& synced, Stamp base) {
-    const bool behind = was_away && synced < base;
+    const bool behind = was_away_ && synced < base;
     synced = std::max(synced, base);
     if (behind) emptied_in_ = epoch_;
     return behind;
   };
   const bool missed_changes = catch_up(synced_, wire::StampOf(news.list_from()));
   return memory_synced_ ? catch_up(*memory_synced_, wire::StampOf(news.memory_from())) : missed_changes;
+}
+
+uint64_t ShardState::TakeVerdict(const wire::ShardNews& news) {
+  offered_ = hold_ && news.verdict() == wire::Hold::RELEASE;
+  if (!hold_ || news.verdict() != wire::Hold::DROP) return 0;
+  const uint64_t before = hold_->before();
+  EndHold();
+  return before;
+}
+
+bool ShardState::HoldIfInDoubt(const wire::ShardNews& news) {
+  Stamp synced = std::min(synced_, memory_synced_.value_or(synced_));
+  if (!was_away_ || synced.epoch >= news.doubted_before()) return false;
+  if (hold_) synced = std::min(synced, wire::StampOf(hold_->synced()));
+  const uint64_t before = std::max(news.doubted_before(), hold().before);
+  hold_.emplace().set_before(before);
+  wire::SetStamp(hold_->mutable_synced(), synced);
+  first_held_ = {};
+  offered_ = false;
+  emptied_in_ = epoch_;
+  unreported_ = true;
+  return true;
+}
+
+void ShardState::EndHold() {
+  hold_.reset();
+  offered_ = false;
+  unreported_ = true;
 }
 
 }  // namespace rangewell::node

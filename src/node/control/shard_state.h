@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/stamp.h"
+#include "node/control/holds.h"
 #include "node/restart/kept.pb.h"
 #include "wire/messages.pb.h"
 
@@ -44,6 +45,13 @@ class ShardState {
   // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
   // If it has kept memory beside disks that are yet to be judged, the answer is for that memory.
   bool BeginInventory(const wire::ShardNews& news, Time now);
+  // Follows that. Gives the epoch before which what was put must be dropped, or 0.
+  uint64_t TakeVerdict(const wire::ShardNews& news);
+  // Follows both, and says whether it has begun to hold anything more.
+  bool HoldIfInDoubt(const wire::ShardNews& news);
+  Holds::Shard hold() const { return {hold_ ? hold_->before() : 0, offered_}; }
+  Version& first_held() { return first_held_; }  // No earlier version is held.
+  void EndHold();
   // Of the oldest label on the drives that take labels, if there are any.
   void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
   void EndLease() { granted_ = renewed_until_ = kLongAgo; }
@@ -63,6 +71,10 @@ class ShardState {
   std::optional<Stamp> memory_synced_;
   std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
+  bool was_away_ = false;  // When its last inventory began.
+  std::optional<wire::Hold> hold_;
+  Version first_held_;
+  bool offered_ = false;  // The inventory of this attachment lists what is held.
 
   uint64_t view_ = 0;
   Duration outage_limit_{};
@@ -75,6 +87,7 @@ class ShardState {
   Duration offered_limit_{};
   uint64_t held_view_ = 0;
   bool unreported_ = false;
+  bool owner_knows_gaps_ = false;
 };
 
 }  // namespace rangewell::node

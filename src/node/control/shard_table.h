@@ -1,6 +1,7 @@
 // Which server each of a node's shards is attached to, and what that server's heartbeats mean for them.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -18,8 +19,11 @@ class ShardTable {
     std::set<uint32_t> without_relays;  // No tombstone ends a relay, so they go once a lease has run out.
     std::set<uint32_t> emptied;
     std::map<uint32_t, Stamp> oldest_labels;  // A disk with an older one loses what it brought of that shard.
-    std::set<uint32_t> emptied_but_for_disks;  // Those that are still believed.
-    std::set<uint32_t> recovered;              // What it found of these on its disks becomes readable.
+    std::set<uint32_t> emptied_but_for_disks;     // Those that are still believed.
+    std::set<uint32_t> recovered;                 // What it found of these on its disks becomes readable.
+    std::map<uint32_t, uint64_t> dropped_before;  // What was put before that epoch goes.
+    std::set<uint32_t> newly_held;
+    bool must_list_again = false;  // A hold is over, which takes a new attachment.
     std::map<uint64_t, std::vector<wire::ShardReport>> reports;  // By server.
     std::map<uint32_t, uint64_t> to_list;                        // With their terms.
   };
@@ -40,6 +44,11 @@ class ShardTable {
   void NoteLabel(const kept::Control* oldest);  // As in DiskLabels::Hooks.
   void EndLeases();
   std::vector<Time> LeaseEnds() const;
+  std::vector<Holds::Shard> ListHolds() const;
+  size_t CountHolds() const;
+  // Ends the holds that cover nothing. The arguments are as for MayHaveOlder.
+  void EndEmptyHolds(
+      const std::function<bool(uint32_t shard, uint64_t epoch, Version& from)>& may_have_older);
   bool AnyLeaseIsOverdue(Time now) const;
   Time OldestSync() const;  // Long ago, if a shard is not attached.
 

@@ -17,6 +17,7 @@ constexpr Duration kStalledAfter = 5s;
 constexpr Duration kHeldAfter = kLease;
 constexpr Duration kScanStalledAfter = 30s;
 constexpr Duration kAwaitLastLabelFor = 10s;
+constexpr int kMostShardsWithHistories = 256;  // More would crowd replicas out of a small drive's label.
 
 Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.last_lease()); }
 
@@ -44,6 +45,11 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
     *shard.mutable_synced() = label.last_lease();
   shard.set_from_disk(true);
   shard.set_listed(true);
+  if (label.has_hold()) {
+    if (!shard.has_hold() || wire::StampOf(label.hold().synced()) < wire::StampOf(shard.hold().synced()))
+      *shard.mutable_hold()->mutable_synced() = label.hold().synced();
+    shard.mutable_hold()->set_before(std::max(shard.hold().before(), label.hold().before()));
+  }
   const auto progress = [](const kept::Shard& of) {
     return std::tuple(of.epoch(), of.mark().position().epoch(), of.mark().position().index());
   };
@@ -52,8 +58,10 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
   shard.set_term(label.term());
   shard.set_emptied_in(std::max(shard.emptied_in(), label.emptied_in()));
   *shard.mutable_mark() = label.mark();
+  *shard.mutable_past() = label.past();
   // The process that wrote the label may still be running.
   for (wire::View& view : *shard.mutable_mark()->mutable_views()) view.clear_has_this_node();
+  for (wire::Gap& gap : *shard.mutable_past()->mutable_gaps()) gap.clear_has_this_node();
 }
 
 // A drive's label gets no later until its shard has a lease. Meanwhile kept memory may be saved to it too.
@@ -269,7 +277,10 @@ kept::Control DiskLabels::LabelFor(const storage::DiskLog& log, kept::Control co
 void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
-  const kept::Control control = hooks_.control();
+  kept::Control control = hooks_.control();
+  if (control.shards_size() > kMostShardsWithHistories) {
+    for (kept::Shard& shard : *control.mutable_shards()) shard.mutable_past()->clear_history();
+  }
   for (Drive& drive : drives_) {
     if (drive.log->away()) continue;
     kept::Control label = LabelFor(*drive.log, control);
@@ -281,7 +292,10 @@ void DiskLabels::Write() {
         vouched ? nullptr : unvouched_.LabelAwaitedBy(control.allegiance(), *drive.log);
     drive.awaited = awaited != nullptr;
     if (awaited != nullptr) label = *awaited;  // It holds the checkpoint back.
-    for (kept::Shard& shard : *label.mutable_shards()) shard.clear_mark();
+    for (kept::Shard& shard : *label.mutable_shards()) {
+      shard.clear_mark();
+      shard.clear_past();
+    }
     // One that takes no labels need hold nothing back if nothing rests on its last.
     if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.durable = label;
     if (!drive.begun) drive.begun.emplace(last_number_, std::move(label));

@@ -89,7 +89,9 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
   header.set_advertise(advertise);
   if (store.disk() != nullptr) {
     ForEachHolding(store, [&](const Holding& holding) {
-      if (store.Peek(holding.version)) return;
+      bool in_memory = false;  // Peek would not give one that is held.
+      store.Visit(holding.version, [&](const Replica& replica) { in_memory = replica.memory != nullptr; });
+      if (in_memory) return;
       header.add_disk_versions(holding.version.low);
       header.add_disk_last_used_ns(holding.last_used.time_since_epoch().count());
     });

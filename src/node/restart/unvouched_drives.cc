@@ -29,6 +29,7 @@ void WitnessChanges(kept::Control& label, const kept::Control& now) {
     shard.set_epoch(now.shards(i).epoch());
     shard.set_term(now.shards(i).term());
     *shard.mutable_mark() = now.shards(i).mark();
+    *shard.mutable_past() = now.shards(i).past();
   }
 }
 

@@ -8,6 +8,9 @@
 
 namespace rangewell::sim {
 
+// As `status` advises, if any stay held. They are then checked like any others.
+void ReleaseHeldReplicas(Simulation& simulation);
+
 // For when every fault is over and every call has ended. Surviving objects must get their replicas back and
 // be readable, every key must be writable and removable, and after that the nodes must be empty.
 // `sizes` has each key that was used, with a size to write it at.

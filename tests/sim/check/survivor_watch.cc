@@ -21,6 +21,13 @@ void SurvivorWatch::Poll() {
     const bool cut = std::ranges::any_of(
         pool_.metas(), [&](const Program& meta) { return pool_.network().IsCutOff(node.id(), meta.id()); });
     if (cut || node.paused()) troubles_[node.id()].push_back(pool_.now());
+    if (!node.InDoubt()) continue;
+    for (auto& [version, replicas] : replicas_) {
+      for (Replica& replica : replicas) {
+        if (replica.node == &node && node.Doubts(version))
+          replica.doubted_until = pool_.now() + kPollInterval;
+      }
+    }
   }
 }
 
@@ -83,7 +90,7 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
   const auto excused = tenure.lost_with_the_log.find(dropped.process);
   if (excused != tenure.lost_with_the_log.end() && excused->second == now) return;
   const Duration trouble = TroubleOf(*dropped.node, dropped.from, now);
-  if (trouble >= kLongTrouble && history_.MayBeReplaced(tenure)) return;
+  if ((trouble >= kLongTrouble || dropped.doubted_until >= now) && history_.MayBeReplaced(tenure)) return;
   // A drain rests on another holder's word, which may be on its way, and which says nothing of damage.
   const auto vouched = [&](const Replica& other) {
     return other.node != dropped.node && now - kRollCall <= other.until;
@@ -113,6 +120,7 @@ void SurvivorWatch::CheckAcknowledgement(const Call& put) {
 
 void SurvivorWatch::CheckMiss(const Call& call, const Tenure& tenure) {
   for (const Replica* replica : SoundThroughout(tenure, call.start)) {
+    if (replica->doubted_until >= call.start || replica->node->Doubts(tenure.version)) continue;
     const Duration ever = TroubleOf(*replica->node, tenure.ready, call.end);
     if (ever >= kLongTrouble && history_.MayBeReplaced(tenure)) continue;
     const Duration lately = TroubleOf(*replica->node, call.start - kLately, call.end);

@@ -40,6 +40,7 @@ class SurvivorWatch {
     Instant complete;  // From when it counts for its put.
     Instant from;      // When it became readable.
     Instant until = kForever;
+    Instant doubted_until = -kForever;  // At the latest.
   };
 
   const Tenure* Kept(const std::string& key, const Version& version);

@@ -147,6 +147,16 @@ const Call& Story::PutUnheardAndRemove() {
   return put;
 }
 
+void Story::AcceptTheRiskFor(const std::string& key) {
+  const auto doubts = [&, version = Latest(key).version](const Program& node) {
+    return node.Doubts(version);
+  };
+  Until([&] { return std::ranges::any_of(sim->nodes(), doubts); });
+  sim->RunFor(5s);  // Until every shard has been repaired.
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  Until([&] { return std::ranges::none_of(sim->nodes(), doubts); });
+}
+
 void Story::Until(const std::function<bool()>& condition) {
   EXPECT_TRUE(sim->RunUntil(condition)) << "the story did not get this far";
 }

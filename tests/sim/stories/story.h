@@ -63,6 +63,8 @@ class Story : public testing::TestWithParam<int> {
   void ExcuseDrop(const Program& node, const std::string& key) {
     sim->truth().history().TenuresOf(key).back().behind_the_log = node.first_process;
   }
+  // Waits until a node holds the key back for want of witnesses, and has an operator forget those.
+  void AcceptTheRiskFor(const std::string& key);
   // Decides the fate of the next transaction that writes to the log of the key's shard.
   void NextLogWrite(const std::string& key, LedgerService::Mishap mishap, Duration delay = 0s);
 

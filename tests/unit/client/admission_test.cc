@@ -48,6 +48,17 @@ TEST(Admission, AnOverloadIsShedAndTheRestServedInTime) {
   EXPECT_LT(queue.longest_wait, 100ms);
 }
 
+TEST(Admission, CallsThatTimedOutSecondsAgoRefuseNoBurst) {
+  Queue queue;
+  queue.Offer(50, 20s);
+  queue.now += 20s;
+  for (const Admission::Ticket& ticket : queue.waiting)
+    queue.admission.Finished(ticket, /*served=*/false, queue.now);
+  queue.now += 5s;
+  queue.Offer(50, 20s);
+  EXPECT_EQ(queue.refused, 0);
+}
+
 TEST(Admission, NothingIsRefusedOnceTheOverloadEnds) {
   Queue queue;
   queue.Run(3000, 3, 400ms);

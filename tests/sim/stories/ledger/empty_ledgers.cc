@@ -244,6 +244,7 @@ TEST_P(EmptyLedger, KeptMemoryOutlastsServersThatStartLateOnOne) {
   for (Program& node : sim->nodes()) sim->Start(node), sim->Resume(node);
   sim->RunFor(12s);
   RestartMetas();
+  AcceptTheRiskFor("k");  // The nodes that were empty have kept nothing, not even their marks.
   EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 
@@ -265,6 +266,7 @@ TEST_P(EmptyLedger, EmptyNodesDoNotOutvoteASurvivor) {
   sim->RunFor(40s);
   Restart(old_server);
   Heal();
+  AcceptTheRiskFor("k");
   EXPECT_CODE(Read("k", 1, 30s), kOk);
   EXPECT_EQ(sim->Map().pool_id(), pool);
 }

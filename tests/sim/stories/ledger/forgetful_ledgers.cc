@@ -328,6 +328,7 @@ TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded)
   EXPECT_TRUE(Remove("removed").ok());
   Heal();
   sim->RunFor(25s);
+  AcceptTheRiskFor("kept");
   EXPECT_CODE(Read("kept", 1), kOk);
   EXPECT_CODE(Read("new", 1), kOk);
   EXPECT_CODE(Read("removed", 1), kMiss);

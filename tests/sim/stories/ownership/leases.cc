@@ -89,6 +89,7 @@ class Leases : public Story {
     sim->RunFor(5s);
     LedgerService::Contents backup = sim->ledger().contents();
     RestartMetasOn({}, change_places);
+    AcceptTheRiskFor("k");
     EXPECT_TRUE(Served());
     RestartMetasOn(backup, change_places);
     return backup;
@@ -443,8 +444,8 @@ TEST_P(Leases, ASyncThatARestoreForgotUndoesNoLaterRemove) {
   ExpectNeverServed();
 }
 
-// A known issue: the floor stays below a member that the new owner has yet to sync, and so below the holder.
-TEST_P(Leases, ButItWronglyUndoesOneThatComesJustAfterAHandover) {
+// The floor stays below a member that the new owner has yet to sync, and so below the holder.
+TEST_P(Leases, NorOneThatComesJustAfterAHandover) {
   BeginWithAForgottenSync();
   Program& member = NodeOtherThan(*holder);
   Program& leaver = Owner("k");
@@ -455,8 +456,8 @@ TEST_P(Leases, ButItWronglyUndoesOneThatComesJustAfterAHandover) {
   EXPECT_CODE(Remove("k"), kOk);
   RestartMetasOn({});
   sim->Resume(*holder);
-  EXPECT_TRUE(sim->RunUntil([&] { return Served(); }, 20s));
-  sim.reset();
+  ExpectNeverServed();
+  EXPECT_CODE(Remove("k"), kOk);  // Again, since an operator accepts the risk as the story ends.
 }
 
 // Its mark is later than the repaired log, and so causes a second repair.

@@ -30,13 +30,20 @@ Program* FirstRelay(Simulation& sim, const Version& version) {
   return nullptr;
 }
 
+// One that was opened for heat gives way to the readers, so it may get its first part only after them.
+Program* AwaitFirstRelay(Simulation& sim, const Version& version) {
+  if (FirstRelay(sim, version) == nullptr)
+    sim.RunUntil([&] { return FirstRelay(sim, version) != nullptr; }, 500ms);
+  return FirstRelay(sim, version);
+}
+
 }  // namespace
 
 TEST_P(Story, ACrowdIsServedByRelaysWhichThenCool) {
   Begin(kSlowLinks);
   Put("k");
   ExpectAllSucceed(*sim, StartCrowd(*sim));
-  const Program* relay = FirstRelay(*sim, Latest("k").version);
+  const Program* relay = AwaitFirstRelay(*sim, Latest("k").version);
   ASSERT_NE(relay, nullptr);
   EXPECT_GT(relay->node->traffic().reads, 0u);
   Until([&] {
@@ -180,7 +187,7 @@ TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
   Begin(kSlowLinks);
   Put("k");
   ExpectAllSucceed(*sim, StartCrowd(*sim));
-  Program* relay = FirstRelay(*sim, Latest("k").version);
+  Program* relay = AwaitFirstRelay(*sim, Latest("k").version);
   ASSERT_NE(relay, nullptr);
   sim->RunFor(1s);
   relay->node->store().relays().Lose(*relay->RelayOf(Latest("k").version));
@@ -252,7 +259,7 @@ TEST_P(Story, RemoveWaitsForARelayThatOnlyReadersCanReach) {
   Begin(kSlowLinks);
   Put("k");
   ExpectAllSucceed(*sim, StartCrowd(*sim));
-  Program* relay = FirstRelay(*sim, Latest("k").version);
+  Program* relay = AwaitFirstRelay(*sim, Latest("k").version);
   ASSERT_NE(relay, nullptr);
   CutFromMetas(*relay);
   EXPECT_TRUE(Remove("k").yes);

@@ -1,0 +1,113 @@
+#include "meta/log/gaps.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "wire/marks.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr int kMaxGaps = 8;  // The head is written again with every entry.
+
+// An epoch's first entry changes no object.
+bool HasChangesOf(const LogState& log, const LogState& other) {
+  return std::ranges::all_of(other.head.history(),
+                             [&](const wire::Position& last) { return last.index() <= 1 || log.Has(last); });
+}
+
+// Of the log and those that the marks tell of, the ones that no other has gone on from.
+std::vector<LogState> EndsOf(const LogState& log, std::span<const wire::Mark* const> marks) {
+  std::vector<LogState> ends = {log};
+  for (const wire::Mark* mark : marks) {
+    if (std::ranges::any_of(ends, [&](const LogState& end) { return end.Has(mark->position()); })) continue;
+    LogState marked = LogState::Of(*mark);
+    std::erase_if(ends, [&](const LogState& end) { return marked.Has(end.position()); });
+    ends.push_back(std::move(marked));
+  }
+  return ends;
+}
+
+void AwaitMembers(const LogState& end, uint64_t epoch, wire::LogHead& head) {
+  const auto& views = end.head.views();
+  // A view is known to have counted only if its own epoch, or a later one, has gone on.
+  const wire::Position& last = end.position();
+  const bool just_logged = !views.empty() && wire::TagOf(*views.rbegin()) == last.term() + last.index();
+  int wanted = just_logged || last.index() <= 1 ? 2 : 1;
+  for (const wire::View& view : std::views::reverse(views)) {
+    if (view.size() == 0) continue;
+    wire::Gap& gap = *head.add_gaps();
+    gap.set_epoch(epoch);
+    gap.set_view(wire::TagOf(view));
+    gap.set_members(view.size());
+    gap.set_sum_of_runs(view.sum_of_runs());
+    if (--wanted == 0) return;
+  }
+}
+
+wire::Gap GapThatNoNodeCloses(uint64_t epoch) {
+  wire::Gap gap;
+  gap.set_epoch(epoch);
+  return gap;
+}
+
+}  // namespace
+
+void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged) {
+  const std::vector<LogState> ends = EndsOf(log, marks);
+  auto& gaps = *log.head.mutable_gaps();
+  gaps.Clear();
+  for (const LogState& end : ends) {
+    for (const wire::Gap& open : end.head.gaps()) (*gaps.Add() = open).clear_has_this_node();
+    AwaitMembers(end, epoch, log.head);
+  }
+  // If two histories have gone on apart, nothing says which of two changes to a key came first.
+  const auto has_every_change = [&](const LogState& end) {
+    return std::ranges::all_of(ends, [&](const LogState& other) {
+      return HasChangesOf(end, other) || (unchanged && log.Has(other.position()));
+    });
+  };
+  if (std::ranges::none_of(ends, has_every_change)) *gaps.Add() = GapThatNoNodeCloses(epoch);
+
+  std::ranges::stable_sort(gaps, {}, &wire::Gap::epoch);
+  if (gaps.size() <= kMaxGaps) return;
+  gaps.DeleteSubrange(0, gaps.size() - kMaxGaps);
+  gaps[0] = GapThatNoNodeCloses(gaps[0].epoch());  // It stands for the earlier ones too.
+}
+
+uint64_t DoubtedBefore(const wire::LogHead& head) {
+  return head.gaps().empty() ? 0 : head.gaps().rbegin()->epoch();
+}
+
+// Held replicas are in no index, so changes leave tombstones for them only as for nodes that nobody can name.
+wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log) {
+  if (wire::StampOf(hold.synced()) < log.base() || !log.HasUnnamed() ||
+      log.head.unnamed_from().epoch() >= hold.before())
+    return wire::Hold::DROP;
+  return hold.synced().epoch() < DoubtedBefore(log.head) ? wire::Hold::KEEP : wire::Hold::RELEASE;
+}
+
+const NodeList::Members& LatestMembersOf(const LogState& log) {
+  for (const wire::View& view : std::views::reverse(log.head.views())) {
+    if (view.size() > 0) return log.Nodes(view.members());
+  }
+  return log.Nodes(0);
+}
+
+void Gaps::NoteMark(Incarnation run, const wire::Mark& mark) {
+  if (log_.draft().head.gaps().empty()) return;
+  if (heard_.insert(run).second) sum_of_heard_ += run;
+  for (const wire::Gap& gap : log_.draft().head.gaps()) {
+    if (wire::ShowsMembership(mark, gap.view())) self_named_[gap.view()].insert(run);
+  }
+  // The sum is for a member that never got a mark with its view.
+  const auto closed = [&](const wire::Gap& gap) {
+    return gap.members() > 0 &&
+           (self_named_[gap.view()].size() >= gap.members() || sum_of_heard_ == gap.sum_of_runs());
+  };
+  if (std::ranges::none_of(log_.draft().head.gaps(), closed)) return;
+  auto& gaps = *log_.Amend().head.mutable_gaps();
+  gaps.erase(std::ranges::remove_if(gaps, closed).begin(), gaps.end());
+}
+
+}  // namespace rangewell::meta

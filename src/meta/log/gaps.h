@@ -1,0 +1,37 @@
+// What a repaired log cannot vouch for. journal/doubt.md has the reasons.
+//
+// A member of each entry's latest view witnesses the next entry. So if
+// every such member of the latest known entry shows a mark that the log contains, no later entry has counted.
+// A repair opens a *gap*, which closes once they all have. Meanwhile a node that was last synced before the
+// gap, and has no lease, *holds* its replicas: it keeps them, but neither lists nor serves them.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "meta/log/shard_log.h"
+
+namespace rangewell::meta {
+
+// Before LogState::Repair, and with the same arguments. `unchanged` says that no change can have been made
+// under this log since it parted from those marks' own.
+void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged);
+uint64_t DoubtedBefore(const wire::LogHead& head);  // The epoch of the latest gap, or 0.
+wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log);
+const NodeList::Members& LatestMembersOf(const LogState& log);
+
+// Closes gaps, for one tenure.
+class Gaps {
+ public:
+  explicit Gaps(ShardLog& log) : log_(log) {}
+
+  void NoteMark(Incarnation run, const wire::Mark& mark);  // One that the log contains.
+
+ private:
+  ShardLog& log_;
+  std::set<Incarnation> heard_;
+  uint64_t sum_of_heard_ = 0;
+  std::map<uint64_t, std::set<Incarnation>> self_named_;  // By the view's tag.
+};
+
+}  // namespace rangewell::meta
