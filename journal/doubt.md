@@ -165,14 +165,7 @@ The model found four holes in my design:
 Two more were mistakes in the model: a node that was told to hold again and again, and gaps that doubled at each repair. One run grew to 105 GB, so try a change under `ulimit -v`. Random faults gave no counterexample for four rules in 12,000 runs each, so the seeds from 50,000,000 tell their stories.
 Nothing here was measured on the product, so the cost in put rate of the larger marks is not known.
 
-## A patch for step 2
-
-[held-replicas.patch](held-replicas.patch) builds step 2, with its tests and documents. It was finished too late for the full checks, and is not applied. `git apply journal/held-replicas.patch` applies it.
-
-With it, the simulator's stories and seeds pass, and removed objects no longer return after a noticed wipe, a wrong date or the three mishaps.
-Its cost is that a pool which loses its ledger and one node's memory together holds the objects of every node whose lease has run out, until an operator accepts the risk.
-It lacks `OneWitness`, `NoticeRestore` and histories of over 16 epochs. It has not run under the sanitizers or the audit, and its departures from the model were tried only in the simulator.
-No tester has tried it. Six stories need that command with it, and the simulator excuses the miss of a held replica, so another must check those changes.
+## Wrong guesses in building step 2
 
 | Wrong guess | What showed it |
 | --- | --- |
@@ -180,4 +173,4 @@ No tester has tried it. Six stories need that command with it, and the simulator
 | Only reads go through `Store::Open` | Saving kept memory does too, and would have counted a held replica as being only on a disk |
 | Three stories got no relay because the owner lacked the manifest | It had it. Their first relay was opened for heat, and pulled behind the readers |
 
-The patch also mends a bug that is open without it: calls that timed out seconds ago make an idle client refuse part of its next burst as *busy*.
+It also brought [a bug in the client](bugs/old-timeouts-refused-a-burst.md) to light.
