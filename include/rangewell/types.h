@@ -209,6 +209,8 @@ struct NodeStatus {
   uint64_t incarnation = 0;  // New for every run of the node.
   int64_t clock_ns = 0;      // The node's own, when it reported.
   uint64_t drain_order = 0;  // The last order to drain, or to cancel a drain, that it obeyed.
+
+  uint32_t held_shards = 0;  // Those in which it has objects that the pool cannot vouch for.
 };
 
 struct MetaStatus {

@@ -36,7 +36,8 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .disk_used = heartbeat.disk_tier().bytes(),
           .incarnation = heartbeat.incarnation(),
           .clock_ns = heartbeat.clock_ns(),
-          .drain_order = heartbeat.drain_order()};
+          .drain_order = heartbeat.drain_order(),
+          .held_shards = heartbeat.held_shards()};
 }
 
 bool Supersedes(const wire::Description::Node& node, const NodeStatus& known) {
