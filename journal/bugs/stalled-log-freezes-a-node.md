@@ -15,7 +15,7 @@ The `stderr` stream itself is replaced, so a failed check or a last error cannot
 
 **The cost.** A thread, and up to 1 s more to exit while the log is stalled.
 
-**Still open.** A `--replica-log` that is a regular file is written directly, since checkers need all of it after a kill.
+**What that left.** A slow reader, and a `--replica-log` that is a regular file. Both were [mended later](slow-log-slows-a-node.md).
 
 ## A line before the start
 

@@ -6,16 +6,26 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace rangewell::monitor {
 
 // Any thread may use it. Its own thread lasts as long as the process, since it may never return from a write.
 class LogWriter {
  public:
-  // Gives what to write in the place of so many lines that were dropped.
+  // Gives what to write in the place of so many lines that were dropped, or that the log began to refuse.
   using DescribeGap = std::function<std::string(size_t lines)>;
 
+  struct Limits {
+    Duration patience;  // How long those who write may wait for the log, in all, in one second.
+    size_t queued_bytes;
+  };
+
   // `descriptor` must stay open.
-  LogWriter(int descriptor, DescribeGap describe_gap);
+  LogWriter(int descriptor, Limits limits, DescribeGap describe_gap);
+  LogWriter(const LogWriter&) = delete;
+  LogWriter& operator=(const LogWriter&) = delete;
+  ~LogWriter() { Flush(); }
 
   // While the log keeps up, the line has been written on return, and so outlasts a kill.
   void Write(std::string_view line) const;

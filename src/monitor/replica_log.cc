@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
@@ -15,6 +14,9 @@
 namespace rangewell::monitor {
 namespace {
 
+// A clear can end tens of thousands of replicas at once, and checkers need every line after a kill.
+constexpr LogWriter::Limits kLimits = {.patience = 500ms, .queued_bytes = size_t{16} << 20};
+
 // In the order of ReplicaEvent::Kind.
 constexpr std::array kEventNames = {"published", "shed",    "evicted",   "damaged",
                                     "dropped",   "expired", "recovered", "held"};
@@ -25,7 +27,7 @@ constexpr std::array kCauseNames = {"put", "repair"};
 std::string ArrivalFields(const node::ReplicaEvent& event) {
   using enum node::ReplicaEvent::Kind;
   if (event.kind >= kDamaged) return "";
-  const std::string cause = fmt::format(R"(,"cause":"{}")", kCauseNames.at(event.arrival.cause));
+  std::string cause = fmt::format(R"(,"cause":"{}")", kCauseNames.at(event.arrival.cause));
   if (event.kind == kPublished) return cause;
   return fmt::format(R"({},"room_for":"{}")", cause, event.arrival.version.ToString());
 }
@@ -52,18 +54,15 @@ Result<node::ReplicaObserver> OpenReplicaLog(const std::string& path) {
     return Status(Code::kInvalid, fmt::format("cannot open the replica log {}: {}. Choose another path", path,
                                               std::generic_category().message(errno)));
   }
-  if (struct stat kind{}; fstat(file->number(), &kind) == 0 && !S_ISREG(kind.st_mode)) {
-    const LogWriter writer(file->number(), [keep_open = file, path](size_t lines) {
-      spdlog::error("the replica log {} is missing {} lines, since it was not being read", path, lines);
-      return std::string();
-    });
-    return node::ReplicaObserver([writer](const node::ReplicaEvent& event) { writer.Write(LineFor(event)); });
-  }
-  return node::ReplicaObserver([file, path, warned = false](const node::ReplicaEvent& event) mutable {
-    const std::string line = LineFor(event);
-    if (write(file->number(), line.data(), line.size()) != std::ssize(line) && !std::exchange(warned, true))
-      spdlog::error("the replica log {} is missing lines. Check that its disk has room", path);
-  });
+  const auto writer =
+      std::make_shared<LogWriter>(file->number(), kLimits, [keep_open = file, path](size_t lines) {
+        spdlog::error(
+            "the replica log {} is missing at least {} lines: it was not being read, or its disk is full or "
+            "stalled",
+            path, lines);
+        return std::string();
+      });
+  return node::ReplicaObserver([writer](const node::ReplicaEvent& event) { writer->Write(LineFor(event)); });
 }
 
 }  // namespace rangewell::monitor

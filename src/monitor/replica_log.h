@@ -9,8 +9,7 @@
 
 namespace rangewell::monitor {
 
-// Appends to `path`. Each line is written at once, so a node that is killed leaves a complete log.
-// A pipe or a terminal that is not being read loses lines instead.
+// Appends to `path`. While that keeps up, a node that is killed leaves a complete log.
 Result<node::ReplicaObserver> OpenReplicaLog(const std::string& path);
 
 }  // namespace rangewell::monitor

@@ -1,11 +1,13 @@
 """A server's files, log or terminal fail it."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -62,10 +64,13 @@ class FullPipe:
         self._cleanup.callback(process.kill)
         return process
 
-    def read(self) -> bytes:
-        """All that has come so far."""
+    def widen(self) -> None:
+        fcntl.fcntl(self._ends, fcntl.F_SETPIPE_SZ, 1 << 20)
+
+    def read(self, most: int = 1 << 20) -> bytes:
+        """Takes up to so many more bytes, and returns all that it has taken."""
         with contextlib.suppress(BlockingIOError):
-            self._text += os.read(self._ends, 1 << 20)
+            self._text += os.read(self._ends, most)
         return self._text
 
 
@@ -100,9 +105,35 @@ def test_a_replica_log_that_nobody_reads_loses_lines_and_says_so(cluster: LocalP
     cluster.restart("node:0")
     cluster.await_page("node:0", "/readyz")
     with cluster.connect() as pool:
-        for i in range(500):  # Each of these characters takes six in the log.
-            eventually(lambda i=i: [pool.put(str(i) + "\1" * 900, b"x")], despite=TRANSIENT)
+        for batch in range(30):  # Each of these characters takes six in the log.
+            objects = {f"{batch} {i}" + "\1" * 1000: b"x" for i in range(100)}
+            assert pool.put_many(objects, PATIENCE) == [True] * len(objects)
+    pipe.widen()
     eventually(lambda: b"published" in pipe.read() and "it was not being read" in logs(cluster)["node:0"])
+
+
+def test_a_node_does_not_go_at_the_pace_of_its_logs_reader(cluster: LocalPool, pipe: FullPipe) -> None:
+    cluster.kill("node:0")
+    cluster.processes["node:0"]["argv"].append(f"--replica-log={pipe.path}")
+    cluster.restart("node:0")
+    cluster.await_page("node:0", "/readyz")
+    objects = {str(i) + "\1" * 600: b"x" for i in range(300)}  # A line nearly fills a page of the pipe.
+    with cluster.connect() as pool, ThreadPoolExecutor() as threads:
+        puts = threads.submit(pool.put_many, objects, PATIENCE)
+        while not wait([puts], 0.04).done:
+            pipe.read(4096)
+    assert puts.result() == [True] * len(objects)
+    assert pipe.read(0).count(b"published") < len(objects) * 0.8
+    eventually(lambda: pipe.read().count(b"published") == len(objects))
+
+
+def test_a_replica_log_that_cannot_be_written_says_so(cluster: LocalPool) -> None:
+    cluster.kill("node:0")
+    cluster.processes["node:0"]["argv"].append("--replica-log=/dev/full")
+    cluster.restart("node:0")
+    cluster.await_page("node:0", "/readyz")
+    assert_readable(cluster, fill(cluster, count=5))
+    eventually(lambda: logs(cluster)["node:0"].count("its disk is full") == 1)
 
 
 def test_a_node_keeps_its_memory_when_its_terminal_hangs_up(cluster: LocalPool) -> None:
