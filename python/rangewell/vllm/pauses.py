@@ -2,24 +2,34 @@
 
 vLLM takes back the pages of its running requests for that, but fails if a request that has yet to run holds
 any for a load. So a pause waits for the loads to end, and their requests then give up what they loaded.
+A user's reset of running requests cannot wait. It leaves saves their pages, and is refused beside a load.
 """
 
 import functools
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
+from contextlib import AbstractContextManager
 from typing import Any
 
+from vllm.logger import init_logger
 from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import Request
 
+_log = init_logger("vllm.rangewell")
+
 
 class Pauses:
-    def __init__(self, cache: KVCacheManager) -> None:
+    def __init__(
+        self, cache: KVCacheManager, saves_set_free: Callable[[], AbstractContextManager[None]]
+    ) -> None:
+        self._saves_set_free = saves_set_free
         self._loading: set[str] = set()
         self._holders: dict[str, Request] = {}
         self._cache = cache
         # vLLM asks a connector to reset only after its own reset has failed.
         self._reset, cache.reset_prefix_cache = cache.reset_prefix_cache, self._free_and_reset
+        cache.rangewell_reset_running = self._reset_running
 
     @property
     def must_wait(self) -> bool:
@@ -41,6 +51,15 @@ class Pauses:
         """The request is running or has ended, so vLLM looks after its pages."""
         self._holders.pop(request.request_id, None)
 
+    def _reset_running(self, reset: Callable[[], bool]) -> bool:
+        if self._loading:
+            _log.warning(
+                "Rangewell refused to reset running requests: loads are under way. Try again, or pause"
+            )
+            return False
+        with self._saves_set_free():
+            return reset()
+
     def _free_and_reset(self) -> bool:
         for request_id in self._holders.keys() - self._loading:
             # This is what vLLM does with a request whose load has failed. It starts again from nothing.
@@ -57,8 +76,16 @@ def is_pausing(cache: KVCacheManager) -> bool:
 
 @functools.cache
 def watch() -> None:
-    """Makes `is_pausing` work."""
-    reset = EngineCore._reset_caches
+    """Makes `is_pausing` work, and a reset of running requests."""
+    reset, reset_prefixes = EngineCore._reset_caches, Scheduler.reset_prefix_cache
+
+    def reset_beside_transfers(
+        scheduler: Scheduler, reset_running_requests: bool = False, reset_connector: bool = False
+    ) -> bool:
+        plain = functools.partial(reset_prefixes, scheduler, reset_running_requests, reset_connector)
+        cache = scheduler.kv_cache_manager
+        ours = getattr(cache, "rangewell_reset_running", None)
+        return bool(ours(plain) if ours and reset_running_requests and not is_pausing(cache) else plain())
 
     def note_and_reset(core: EngineCore, *arguments: Any, **options: Any) -> None:
         core.scheduler.kv_cache_manager.rangewell_is_pausing = True
@@ -67,4 +94,4 @@ def watch() -> None:
         finally:
             core.scheduler.kv_cache_manager.rangewell_is_pausing = False
 
-    EngineCore._reset_caches = note_and_reset
+    EngineCore._reset_caches, Scheduler.reset_prefix_cache = note_and_reset, reset_beside_transfers

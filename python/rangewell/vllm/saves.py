@@ -65,6 +65,7 @@ class Saves:
         self._alignment = alignment_of(list(groups.values()))
         self._anywhere = resumes_anywhere(list(groups.values()))
         self._checkpoints = Checkpoints(blocks, groups, knows_page)
+        self.pages_set_free = self._checkpoints.pages_set_free
         self._warnings = ThrottledLog(_log)
         self._progress: dict[str, _Progress] = {}
         self._prefilling: set[str] = set()

@@ -51,7 +51,7 @@ class SchedulerSide:
         self.loads = Loads(settings, ranks, self._prompts, recorder)
         self.saves = Saves(settings, ranks, cache.block_pool, origins.knows_page, self._prompts, recorder)
         self._handoffs = Handoffs(cache, self.saves.is_saving, settings.handoff_timeout)
-        self._pauses = Pauses(cache)
+        self._pauses = Pauses(cache, self.saves.pages_set_free)
         self._admission = Admission(cache)
         self._loads_take_fewer_pages = not resumes_anywhere(groups)
         full = [part for parts in ranks for part in parts if part.group.reach is None]

@@ -15,6 +15,8 @@ from local_pool import eventually
 
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
 
+RESET_RUNNING = "/reset_prefix_cache?reset_running_requests=true"
+
 
 @pytest.fixture(scope="module", params=[in_one_process(CPU_RELEASE), in_one_process(NEWEST_RELEASE)])
 def running_site(request, llama, tmp_path_factory) -> Iterator[Site]:
@@ -328,6 +330,30 @@ def test_a_pause_waits_for_the_transfers_that_hold_pages(site, mode, stuck):
     pausing.result()
     assert completion.tokens == ([] if (mode, stuck) == ("abort", "load") else expected)
     assert site.second.submit(prompt).tokens == expected
+
+
+def test_running_requests_are_reset_while_a_save_holds_pages(site):
+    prompt = random_tokens("reset in mid-save", 600)
+    with site.first.transfers_held():
+        saving = site.first.submit(prompt)
+        expected = saving.tokens
+        saving.wait_for("is saving")
+        assert site.first.post(RESET_RUNNING).json()["success"]
+        assert site.first.submit(random_tokens("takes free pages", 600)).tokens
+    assert saving.saved()
+    completion = site.second.submit(prompt)
+    assert (completion.tokens, completion.loaded()) == (expected, [512])
+    site.first.empty_own_cache()
+
+
+def test_a_reset_of_running_requests_is_refused_while_a_load_is_under_way(site):
+    prompt = random_tokens("reset in mid-load", 600)
+    expected = site.fill(prompt)
+    site.first.empty_own_cache()
+    with site.first.transfers_held():
+        completion = site.first.submit(prompt)
+        eventually(lambda: not site.first.post(RESET_RUNNING).json()["success"])
+    assert (completion.tokens, completion.loaded()) == (expected, [512])
 
 
 def test_requests_succeed_while_the_pool_is_down_and_hit_again_when_it_is_back(site):
