@@ -135,6 +135,18 @@ At `5327e835` the tests passed with no bug, and **caught 118 of 123**: 90 by a s
 
 At `01a94718` the first four also passed 270 hard seeds, 300 managed ones, and ordinary ones from 751 until 1966, which fails without them. Each needs a story, unless another rule now covers the line that it breaks.
 
+Four have a test now, each seen to fail with its bug planted. A model wrote them.
+
+| Bug | Test |
+| --- | --- |
+| The read | `TakesNoBytesOnceItsCallHasEndedInMidStep`. The simulator has one thread, so no call ends between the halves of a step |
+| The repair | `ACopyThatADeadOwnerOrderedDoesNotOutliveARemove` |
+| The name | `ATwinThatAnotherServerHearsDoesNotPassForTheNodeWhoseAddressItHas`. Two stories passed with the bug, one with a cut and one with a dead holder, so this is a unit test |
+| The replica set | `NoHolderPreparesACommitThatNamesANodeWhichHasRestarted`. The older story passes with the bug, since the restarted node refuses to prepare |
+
+The answer about an old entry is still missed. The answer to a drop, which once killed a server, is now also checked against `drop_sent`, and I found no other sequence that reaches the line.
+`test_every_bug_can_be_planted` has CI check that each bug still fits its file.
+
 ### Fuzzing
 
 Kept memory, the ledger's cells and the parsers of settings got targets. `scripts/fuzz.sh` ran all fifteen on the libraries of `cf6c2b8`, and not again on later ones.

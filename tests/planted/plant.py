@@ -93,7 +93,7 @@ class Trial(NamedTuple):
             self.seeds(1, QUICK_SEEDS)
             or self.gtest("sim_stories", "*/1")
             or self.seeds(1 + QUICK_SEEDS, SEEDS - QUICK_SEEDS)
-            or self.gtest("unit_tests", "*Slabs.*:RoomTest.*:NamespacesTest.*")
+            or self.gtest("unit_tests", "*Slabs.*:RoomTest.*:NamespacesTest.*:CallerMemory.*:RosterNames.*")
             or self.gtest("sim_stories", "-*/1")
             or self.real_processes()
         )

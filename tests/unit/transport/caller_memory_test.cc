@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "manual_loop.h"
+#include "transport/incoming_chunk.h"
 
 namespace rangewell::transport {
 namespace {
@@ -49,6 +50,26 @@ TEST(CallerMemory, OnABusyProcessorTheKernelCopiesInPlaceOfAYield) {
   EXPECT_EQ(loop.yields, 1);
   near.PrepareOwnStep();
   EXPECT_EQ(loop.yields, 2);
+}
+
+// Another thread can end the call between the two halves of a step.
+TEST(CallerMemory, TakesNoBytesOnceItsCallHasEndedInMidStep) {
+  for (const bool ended : {false, true}) {
+    ManualLoop loop;
+    Permission permission;
+    std::string into(100, '-');
+    const std::string sent(100, 'x');
+    const Manifest::Ptr manifest = Manifest::Make(sent.size(), std::array<uint32_t, 1>{}, "");
+    const Piece piece{0, into.size(), reinterpret_cast<std::byte*>(into.data())};
+    IncomingChunk chunk({*manifest, {&piece, 1}, CallerMemory(loop, &permission, loop.now + 1s)});
+    const wire::ReadHeader header = wire::ReadHeader{.answer = wire::OK}.Sealed();
+    ASSERT_TRUE(chunk.BeginStep());
+    chunk.Absorb(std::as_bytes(std::span(&header, 1)));
+    ASSERT_TRUE(chunk.BeginStep());
+    if (ended) permission.Revoke();
+    chunk.Absorb(std::as_bytes(std::span(sent)));
+    EXPECT_EQ(into, ended ? std::string(100, '-') : sent);
+  }
 }
 
 }  // namespace
