@@ -3,7 +3,6 @@
 #include <nanobind/ndarray.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "base/limits.h"
 #include "base/time.h"
@@ -90,8 +89,10 @@ std::string ToAttributes(nb::handle attributes) {
 uint32_t ToReplicas(nb::handle replicas) {
   if (replicas.is_none()) return 0;
   const uint64_t count = ToCount(replicas, "replicas");
-  if (count == 0) RaiseInvalid("replicas must be at least 1, or None for the pool's default");
-  return static_cast<uint32_t>(std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max()));
+  if (count == 0 || count > kMaxReplicas)
+    RaiseInvalid("replicas must be 1 to " + std::to_string(kMaxReplicas) +
+                 ", or None for the pool's default");
+  return static_cast<uint32_t>(count);
 }
 
 std::optional<uint64_t> ToQuota(nb::handle size) {

@@ -303,8 +303,9 @@ class CommandLine {
                      "Leave the objects with this `rangewell custodian` on SIGTERM, for the next start")
         ->transform(kText);
 
-    CLI::App* custodian = Add(group, "custodian", "Hold a node's memory while the node restarts",
-                              [this] { return RunCustodian(custodian_); });
+    CLI::App* custodian = Add(group, "custodian", "Hold a node's memory while the node restarts", [this] {
+      return check_ ? launch::FindCustodian(custodian_.name) : RunCustodian(custodian_);
+    });
     custodian->add_option("NAME", custodian_.name, "What the node's --custodian says")
         ->transform(kText)
         ->required();
@@ -314,6 +315,7 @@ class CommandLine {
         ->transform(kSeconds);
     custodian->add_flag("--many-nodes", custodian_.many_nodes,
                         "Several nodes use it, so one that starts does not free what another has left");
+    custodian->add_flag("--check", check_, "Start none, but exit with 0 if this user runs one of that name");
     custodian->footer(
         "Run it as the node's user, in the node's network namespace. Stopping it frees what it holds.\n");
 
@@ -499,6 +501,7 @@ class CommandLine {
   bool json_ = false;
   bool watch_ = false;
   bool replace_ = false;
+  bool check_ = false;
   QuotaCommand quota_;
   DrainCommand drain_;
   ForgetCommand forget_;

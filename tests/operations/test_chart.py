@@ -1,6 +1,7 @@
 """The Helm chart installs, and its containers' commands, moved to loopback, make a working pool."""
 
 import base64
+import os
 import re
 import shutil
 import socket
@@ -13,6 +14,7 @@ import kubernetes_validate
 import pytest
 import yaml
 
+from cluster.access.test_taken_names import taken
 from local_pool import DIRECT, PATIENCE, TRANSIENT, eventually, free_address, run_program
 from operations.host import Host
 from operations.kubernetes import CHART, ApiServer, Pod, helm, pod_spec, rendered
@@ -226,3 +228,15 @@ def test_a_pod_that_never_joined_a_pool_can_be_deleted(host):
     pod = Pod(host, "node", {"memory": "8MiB", "pool": free_address()})
     eventually(lambda: DIRECT.open(f"http://{pod.addresses['http']}/healthz").read(), despite=(OSError,))
     pod.delete()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+def test_a_pod_drains_though_another_user_has_its_custodians_name(host: Host) -> None:
+    settings = {"ledger": host.ledger, "memory": "8MiB"}
+    meta = Pod(host, "meta", settings)
+    node = Pod(host, "node", settings | {"pool": meta.addresses["pool"]})
+    node.await_probes()
+    with taken("custodian/" + host.localise(node.variables["RANGEWELL_CUSTODIAN"])):
+        assert node.start_hook().wait(PATIENCE) == 0
+    metrics = DIRECT.open(f"http://{node.addresses['http']}/metrics", timeout=PATIENCE).read()
+    assert b"rangewell_node_draining 1" in metrics.splitlines()

@@ -72,7 +72,7 @@ spec:
                   - |
                     # With a custodian there is nothing to move. When the host's label goes, the custodian goes too.
                     sleep 2
-                    grep -q " @rangewell/custodian/$RANGEWELL_CUSTODIAN$" /proc/net/unix && exit
+                    rangewell custodian --check "$RANGEWELL_CUSTODIAN" && exit
                     drain() {
                       RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*') \
                         rangewell drain --timeout=600 "$RANGEWELL_LISTEN"

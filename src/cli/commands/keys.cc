@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "access/cryptography.h"
 #include "access/key_sources.h"
 #include "base/text.h"
 #include "cli/commands.h"
@@ -37,6 +38,7 @@ access::TextOrFile SecretSource(const std::string& file) {
 }
 
 Status MakeSecret(const std::string& output) {
+  if (Status status = access::CheckCryptography(); !status.ok()) return status;
   // Overwriting a pool's only secret by mistake would lock every client out.
   if (output != "-" && launch::IsTaken(output)) {
     return {Code::kInvalid,
@@ -68,6 +70,7 @@ Status MakeToken(const TokenCommand& command) {
 }
 
 Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts, bool replace) {
+  if (Status status = access::CheckCryptography(); !status.ok()) return status;
   const io::TlsFiles existing = launch::CertificatesIn(dir);
   for (const std::string& file : {existing.authority, existing.certificate, existing.key}) {
     if (!replace && launch::IsTaken(file))

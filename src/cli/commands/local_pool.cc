@@ -11,6 +11,7 @@
 #include <set>
 #include <thread>
 
+#include "access/cryptography.h"
 #include "base/time.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
@@ -224,6 +225,7 @@ class LocalPool {
 }  // namespace
 
 Status Up(const UpOptions& options) {
+  if (Status status = access::CheckCryptography(); !status.ok()) return status;
   if (options.replicas > options.nodes) {
     return {Code::kInvalid, fmt::format("{} replicas need as many nodes; raise --nodes, or add --replicas {}",
                                         options.replicas, options.nodes)};

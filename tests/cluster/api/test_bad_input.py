@@ -215,3 +215,9 @@ def test_a_writer_that_dies_halfway_leaves_nothing(start_pool, death):
         assert pool.read("k", timeout=PATIENCE) == data
         assert pool.remove("k")
         eventually(lambda: [node["used"] for node in pool.status(PATIENCE)["nodes"]] == [0, 0])
+
+
+@pytest.mark.parametrize("replicas", [0, 17])
+def test_put_many_raises_for_a_number_of_replicas_that_no_pool_allows(pool, replicas: int) -> None:
+    with pytest.raises(ValueError, match="replicas"):
+        pool.put_many({"a": b"x", "b": b"y"}, replicas=replicas)

@@ -11,6 +11,8 @@ from local_pool import BUILD, PATIENCE, ROOT, run_program, run_python
 
 without_sanitizers = pytest.mark.skipif("san" in BUILD.name, reason="the program is built without them")
 
+NO_ALGORITHMS = "openssl_conf = a\n[a]\nalg_section = b\n[b]\ndefault_properties = provider=absent\n"
+
 CONNECT = """
 import sys, rangewell
 try:
@@ -24,9 +26,21 @@ except ValueError as error:
 def test_openssls_settings_do_not_abort_the_caller(shared_pool, tmp_path, tls: bool) -> None:
     assert run_program("certs", tmp_path, "127.0.0.1").returncode == 0
     settings = tmp_path / "openssl.cnf"
-    settings.write_text("openssl_conf = a\n[a]\nalg_section = b\n[b]\ndefault_properties = provider=absent\n")
+    settings.write_text(NO_ALGORITHMS)
     authority = tmp_path / "ca.pem" if tls else ""
     assert "OPENSSL_CONF" in run_python(CONNECT, shared_pool.address, authority, OPENSSL_CONF=str(settings))
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["secret -o", "certs", "token a --secret-file secret -o", "up --secure --dir", "up --tls --dir"],
+)
+def test_nor_a_command_that_makes_keys(tmp_path, command: str) -> None:
+    assert run_program("secret", "-o", tmp_path / "secret").returncode == 0
+    (tmp_path / "openssl.cnf").write_text(NO_ALGORITHMS)
+    refused = run_program(*command.split(), "made", env={"OPENSSL_CONF": "openssl.cnf"}, cwd=tmp_path)
+    assert (refused.returncode, b"OPENSSL_CONF" in refused.stderr) == (2, True)
+    assert not (tmp_path / "made").exists()
 
 
 @without_sanitizers
