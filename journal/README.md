@@ -156,6 +156,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
+- [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
@@ -164,7 +165,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota (open)
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
-- [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests fails while saves are under way (open)
+- [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
 - [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*
@@ -203,7 +204,6 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that is left out for 2 s is emptied, where the manual says 15 (open)
 - [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable
-- [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
@@ -371,7 +371,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long (open)
-- [slow-log-slows-a-node.md](bugs/slow-log-slows-a-node.md): A slow reader of a log slows its server (open)
+- [slow-log-slows-a-node.md](bugs/slow-log-slows-a-node.md): A slow or stalled log slowed its server
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
 - [small-gaps-in-fixes.md](bugs/small-gaps-in-fixes.md): Small gaps in four fixes (open)
 - [spares-outlived-a-restarted-keeper.md](bugs/spares-outlived-a-restarted-keeper.md): Last copies could be shed for seconds after their keeper had restarted

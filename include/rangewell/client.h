@@ -87,8 +87,8 @@ class Client {
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);
 
-  // True if the object was there. Either way, no read that starts afterwards returns it. This can take a
-  // whole lease (11 s) if one of its holders is silent.
+  // True if the object was there. Either way, no read that starts afterwards returns it. This can take
+  // 11 s, a lease and its margin, if one of its holders is silent.
   Result<bool> Remove(std::string_view key, Duration timeout = std::chrono::seconds(15));
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
 

@@ -1,27 +1,33 @@
 # The documents contradict each other
 
-**This bug is open.**
+**This bug is open in part.**
 
 **Who found it.** A tester who listed the documents' promises, a model.
 
-**How it showed.** Of 17 cases at `217af9ec`, these have not been settled:
+**The cause.** Each fact is stated in several places, and only some were kept current.
+
+## Slips, which are corrected
+
+| One page said | Another | Now |
+| --- | --- | --- |
+| A lease is 11 s | 10 s | A wait of 11 s is a lease and its margin |
+| A meta server needs 10 KB for an object | 1 KB, for small ones | Both are given together |
+| No ordinary put waits for etcd | A slow ledger slows puts | It says which puts wait |
+| The status page shows nothing of any one object | Without a secret it shows the hot ones, less their keys | It shows what the visitor could see as a client, and with a secret no object |
+| One replica of a save stays on its writer's host | Not if that node would fill sooner | The first links to the second |
+
+## Pairs that agree
+
+- *Busy* comes at once, and a put first tries other nodes for 50 ms: promise 9 has both.
+- A dead holder is silent for 10 s, counted from when it is down, which takes 3 s. Promise 6 only forbids an earlier miss.
+- A cancellation waits for the call, so that no buffer is touched afterwards. A `clear` has no buffers, and like a remove that timed out, may still take effect.
+
+## Still open
 
 | One page says | Another says |
 | --- | --- |
 | No call outlasts its deadline | It may by 50 ms, and waits for copies however late |
 | Faults never give a wrong answer, a restore is safe, and recovery needs no operator | The known issues, and `forget` |
-| A cancellation waits for the call | A `clear` goes on without its caller |
-| A client that is given two pools stays with its own | It fails once it has heard both |
-| A lease is 10 s, and a dead holder's objects miss after 10 s | 11 s, and 3 + 10 s |
-| A meta server needs 10 KB for an object | 1 KB, for small ones |
-| A handover does not wait for inventories | It waits 2 s for them |
-| No ordinary put waits for etcd | A slow ledger slows puts |
-| The status page shows nothing of any one object | Without a secret it shows the hot ones, less their keys |
-| One replica of a save stays on its writer's host | Not if that node would fill sooner |
-| *Busy* comes at once | A put first tries for 50 ms |
+| A client that is given two pools stays with its own | It fails if a server that it was given, and had never heard, turns out to be another pool's |
 
-**The cause.** Each fact is stated in several places, and only some were kept current.
-
-**The fix to try.** State each once, and link to it. Where the product falls short of the stronger statement, mend the product.
-
-**The test.** No test yet.
+In the first two the product falls short of the stronger statement, and the known issues have the tests. In the third the stronger one would bring back a wrong answer: the pool that answered first may be the wrong one.

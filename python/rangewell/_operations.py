@@ -381,7 +381,7 @@ def stat_each(
 def remove(client: _native.Caller, key: Key, timeout: float = 15.0) -> Operation[bool]:
     """True if the object was there. Either way, no read that starts afterwards returns it.
 
-    This can take a whole lease (11 s) if one of its holders is silent.
+    This can take 11 s, a lease and its margin, if one of its holders is silent.
     """
     call = client.remove(key, timeout)
     yield Wait(call)
