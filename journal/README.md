@@ -147,6 +147,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
 - [abandoned-chunks-filled-the-link.md](bugs/abandoned-chunks-filled-the-link.md): A client whose link was overloaded let every read time out, and refused none
+- [abandoned-clear-removes-later-puts.md](bugs/abandoned-clear-removes-later-puts.md): A clear that was cancelled removed later puts
 - [aborted-put-gives-up.md](bugs/aborted-put-gives-up.md): A put that was aborted unheard gives up before its deadline
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
 - [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation

@@ -14,6 +14,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -106,6 +107,8 @@ class Client {
   // count may be short if a server failed meanwhile, or another clear was under way.
   Result<uint64_t> Clear(ClearOptions options = {});
   void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done);
+  // A request to `stop` ends it as its timeout would, and may run `done` on the thread that asks.
+  void ClearAsync(ClearOptions options, const std::stop_token& stop, Done<Result<uint64_t>> done);
 
   // Counts up to 4,096 objects as just used, without reading them. They are taken to be a chain in which each
   // is useless without those before it, so the earlier ones are kept longer. It returns at once, ignores

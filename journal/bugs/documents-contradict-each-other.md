@@ -20,7 +20,7 @@
 
 - *Busy* comes at once, and a put first tries other nodes for 50 ms: promise 9 has both.
 - A dead holder is silent for 10 s, counted from when it is down, which takes 3 s. Promise 6 only forbids an earlier miss.
-- A cancellation waits for the call, so that no buffer is touched afterwards. A `clear` has no buffers, and like a remove that timed out, may still take effect.
+- A cancellation waits for the call to end, and a `clear` [now ends with it](abandoned-clear-removes-later-puts.md).
 
 ## Still open
 

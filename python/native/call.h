@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <vector>
 
 #include "interpreter.h"
@@ -80,6 +81,12 @@ class Call {
   void set_refused() { refused_ = true; }
   bool refused() const { return refused_; }
 
+  // For a clear, which must not go on without its caller.
+  std::stop_token MakeStoppable() { return (stop_ = std::stop_source()).get_token(); }
+  void Stop() {
+    if (!birthplace_.forked()) stop_.request_stop();
+  }
+
   bool done() const;
   void Wait();
   bool WaitForNews();  // True if the call has ended.
@@ -94,6 +101,7 @@ class Call {
   Loans loans_;
   nb::object result_;
   bool refused_ = false;
+  std::stop_source stop_{std::nostopstate};
   std::shared_ptr<Mailbox> mailbox_;
 };
 

@@ -371,7 +371,7 @@ class Caller {
     const std::shared_ptr<Mailbox> mailbox = call->Start();
     client->ClearAsync(
         {limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }},
-        DeliverTo<Result<uint64_t>>(mailbox));
+        call->MakeStoppable(), DeliverTo<Result<uint64_t>>(mailbox));
     return call;
   }
 
@@ -427,6 +427,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def_prop_ro("refused", &Call::refused)
       .def_prop_ro("done", &Call::done)
       .def("wait", &Call::Wait)
+      .def("stop", &Call::Stop)
       .def("wait_for_news", &Call::WaitForNews)
       .def("ring_on_news",
            [](Call& self, BellHandle& handle, uint64_t ticket) { self.RingOnNews(handle.bell, ticket); })

@@ -206,9 +206,13 @@ async def _start_aside(start: LargeStart) -> None:
 
 
 async def _run(operation: Operation[T]) -> T:
-    while True:
-        try:
-            wait = next(operation)
-        except StopIteration as end:
-            return end.value  # type: ignore[no-any-return]
-        await (_start_aside(wait) if isinstance(wait, LargeStart) else _finish(wait))
+    try:
+        while True:
+            try:
+                wait = next(operation)
+            except StopIteration as end:
+                return end.value  # type: ignore[no-any-return]
+            await (_start_aside(wait) if isinstance(wait, LargeStart) else _finish(wait))
+    except BaseException:
+        operation.close()
+        raise

@@ -404,10 +404,13 @@ def clear(
     Once it has returned, nothing that was put before the call can be read. Puts may go on meanwhile. It waits
     for a silent holder as `remove` does. `on_progress(n)` says that n objects have been removed so far.
 
-    After a failure, any of the objects may be gone, or go later: call it again. Ctrl-C or a cancellation ends
-    the wait, but the clear goes on while the connection is open.
+    After a failure, any of the objects may be gone, or go later: call it again. Ctrl-C and a cancellation
+    are such failures. No put that begins afterwards is harmed.
     """
     call = client.clear(timeout)
     # Python looks for Ctrl-C whenever there is progress to report.
-    yield Wait(call, on_progress=_for_one_object(on_progress or (lambda _count: None)))
+    try:
+        yield Wait(call, on_progress=_for_one_object(on_progress or (lambda _count: None)))
+    finally:
+        call.stop()
     return call.result()

@@ -62,19 +62,23 @@ def _checked_namespace(namespace: object) -> str:
 
 
 def _run(operation: Operation[T]) -> T:
-    while True:
-        try:
-            wait = next(operation)
-        except StopIteration as end:
-            return end.value  # type: ignore[no-any-return]
-        if isinstance(wait, LargeStart):
-            wait.run()
-            continue
-        ended = wait.on_progress is None
-        while not ended:
-            ended = wait.call.wait_for_news()
-            wait.report_progress()
-        wait.call.wait()
+    try:
+        while True:
+            try:
+                wait = next(operation)
+            except StopIteration as end:
+                return end.value  # type: ignore[no-any-return]
+            if isinstance(wait, LargeStart):
+                wait.run()
+                continue
+            ended = wait.on_progress is None
+            while not ended:
+                ended = wait.call.wait_for_news()
+                wait.report_progress()
+            wait.call.wait()
+    except BaseException:
+        operation.close()
+        raise
 
 
 def _blocking(start: Start[P, T]) -> Callable[Concatenate["Pool", P], T]:

@@ -348,8 +348,12 @@ Result<uint64_t> Client::Clear(ClearOptions options) {
 }
 
 void Client::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done) {
+  ClearAsync(std::move(options), {}, std::move(done));
+}
+
+void Client::ClearAsync(ClearOptions options, const std::stop_token& stop, Done<Result<uint64_t>> done) {
   if (impl_->Refuses(done)) return;
-  impl_->engine.ClearAsync(std::move(options), std::move(done));
+  impl_->engine.ClearAsync(std::move(options), std::move(done), stop);
 }
 
 Status Client::Touch(const std::vector<std::string>& chain) {

@@ -252,12 +252,17 @@ void Engine::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) 
          [&] { return std::make_unique<ListOperation>(*context_, std::move(*request), call); });
 }
 
-void Engine::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done) {
-  const auto call = NewCall<Result<uint64_t>>(Now() + Bounded(options.timeout), ClearOperation::TimedOut(),
-                                              std::move(done));
+void Engine::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done, const std::stop_token& stop) {
+  const auto on_stop = std::make_shared<std::optional<std::stop_callback<io::Callback>>>();
+  const auto call = NewCall<Result<uint64_t>>(
+      Now() + Bounded(options.timeout), ClearOperation::TimedOut(),
+      [on_stop, done = std::move(done)](Result<uint64_t> count) { done(std::move(count)); });
   call->Guard(options.on_progress);
   Launch(*context_, call, *context_->io_threads.front(),
          [&] { return std::make_unique<ClearOperation>(*context_, name_space_, std::move(options), call); });
+  on_stop->emplace(stop, [begun = std::weak_ptr(call)] {
+    if (const auto running = begun.lock()) running->Revoke();
+  });
 }
 
 Status Engine::Touch(const std::vector<std::string>& chain) {

@@ -44,7 +44,7 @@ class Engine {
                  Done<std::vector<Result<ObjectInfo>>> done);
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
   void ListAsync(const ListOptions& options, Done<Result<ListPage>> done);
-  void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done);
+  void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done, const std::stop_token& stop = {});
   Status Touch(const std::vector<std::string>& chain);
   void ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done);
   void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done);
