@@ -91,13 +91,24 @@ void ClearOperation::Ask(Shard& shard, Duration delay) {
     if (call_->revoked()) return;  // Its stamp may be later than puts that the caller has made since.
     wire::Message call;
     *call.mutable_clear_shard() = shard.request;
-    context_.router.AskOwner(
-        shard.request.shard(), call,
-        lifetime_.Guard([this, &shard](const wire::Response& response, bool) { Answered(shard, response); }));
+    context_.router.AskOwner(shard.request.shard(), call,
+                             lifetime_.Guard([this, &shard](const wire::Response& response, bool heard) {
+                               if (!heard && shard.found == 0) shard.request.clear_term();
+                               Answered(shard, response);
+                             }));
   });
 }
 
+void ClearOperation::Count(Shard& shard, const wire::Response& response) {
+  uint64_t removed = shard.removed + response.removed();
+  shard.found = std::max(shard.found, removed + response.to_remove());
+  shard.interrupted |= shard.found > 0 && response.answer() != wire::QUEUED && response.answer() != wire::OK;
+  if (shard.interrupted && response.answer() == wire::OK) removed = shard.found;
+  progress_.objects += removed - std::exchange(shard.removed, removed);
+}
+
 void ClearOperation::Answered(Shard& shard, const wire::Response& response) {
+  Count(shard, response);
   switch (response.answer()) {
     case wire::EXISTS:
       shard.request.set_term(response.term());
@@ -117,7 +128,6 @@ void ClearOperation::Answered(Shard& shard, const wire::Response& response) {
       return End(FailureOf(response));
   }
   progress_.shards = context_.router.map().shards_size();
-  progress_.objects += response.removed();
   if (options_.on_progress) options_.on_progress(progress_);
   while (begun_ < progress_.shards && under_way_.size() < kShardsClearedAtOnce) Begin();
   if (!under_way_.empty()) return;

@@ -50,11 +50,15 @@ class ClearOperation final : public Operation {
     wire::ClearShard request;
     Backoff backoff;
     std::unique_ptr<io::Timer> timer;
+    uint64_t removed = 0;      // As its owners have reported.
+    uint64_t found = 0;        // The most that any of them has expected that to come to.
+    bool interrupted = false;  // Some of their reports may be missing.
   };
 
   void Begin();
   void Ask(Shard& shard, Duration delay);
   void Answered(Shard& shard, const wire::Response& response);
+  void Count(Shard& shard, const wire::Response& response);
 
   Context& context_;
   const std::string prefix_;

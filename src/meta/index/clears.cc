@@ -14,6 +14,12 @@ constexpr size_t kEntriesPerStep = 256;
 constexpr size_t kMaxRetiring = 16;
 constexpr Duration kLookAgainAfter = 20ms;
 constexpr Duration kAnswerWithin = 400ms;  // A client gives its call a second.
+constexpr Duration kAwaitCallerFor = 1s;   // Which is between two calls, and needs the count.
+
+// One that has no stamp is from a mirror, or else is what an aborted put has left.
+bool IsOlder(const Entry& entry, Stamp before) {
+  return entry.described ? entry.origin.stamp < before : entry.inherited;
+}
 
 }  // namespace
 
@@ -30,6 +36,15 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
   }
 
   const auto running = jobs_.find(call.prefix());
+  // The count may never have reached its caller, which then comes back with a later stamp.
+  if (running != jobs_.end() && running->second.stage <= Job::kCounted && running->second.before < before) {
+    Job& job = running->second;
+    job.before = before;
+    job.stage = Job::kCounting;
+    job.passed.reset();
+    job.to_remove = 0;
+    StepSoon(job);
+  }
   const bool begins = running == jobs_.end();
   if (begins ? jobs_.size() == kMaxJobs
              : running->second.before < before || running->second.waiting.size() == kMaxWaiting)
@@ -43,10 +58,13 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
     job.before = before;
     job.step_timer = services_.loop.NewTimer();
     job.answer_timer = services_.loop.NewTimer();
-    tenure.tombstones().Add(job.prefix, before, /*of_put=*/false, [] {});
     StepSoon(job);
+  } else if (job.stage == Job::kCounted) {
+    BeginRemoving(job);
   }
   job.waiting.push_back(respond);
+  if (job.stage == Job::kDone)
+    return Answer(jobs_.extract(running).mapped(), wire::ResponseMessage(wire::OK));
   if (job.answer_timer->pending()) return;
   job.answer_timer->Set(services_.loop.Now() + kAnswerWithin, [&job] {
     Answer(job, wire::ResponseMessage(wire::QUEUED,
@@ -64,6 +82,7 @@ void Clears::StepSoon(Job& job, Duration delay) {
 void Clears::Step(Job& job) {
   job.step_due = false;
   if (!services_.membership.confirmed()) return StepSoon(job, kLookAgainAfter);
+  if (job.stage == Job::kCounting) return Count(job);
   for (size_t left = kEntriesPerStep; Entry* entry = catalog_.Next(job.passed); --left) {
     if (job.retiring == kMaxRetiring) return;
     if (left == 0) return StepSoon(job);
@@ -75,10 +94,29 @@ void Clears::Step(Job& job) {
   catalog_.UnheardOf(nullptr).leased ? StepSoon(job, kLookAgainAfter) : Finish(job);
 }
 
+void Clears::Count(Job& job) {
+  for (size_t left = kEntriesPerStep; const Entry* entry = catalog_.Next(job.passed); --left) {
+    if (left == 0) return StepSoon(job);
+    job.passed = entry->key;
+    const bool ends = entry->key.starts_with(job.prefix) && IsOlder(*entry, job.before);
+    job.to_remove += ends && catalog_.StandingOf(*entry) == Catalog::Standing::kReadable ? 1 : 0;
+  }
+  job.passed.reset();
+  if (job.to_remove == 0) return BeginRemoving(job);
+  job.stage = Job::kCounted;
+  Answer(job, wire::ResponseMessage(wire::QUEUED));
+  job.step_timer->Set(services_.loop.Now() + kAwaitCallerFor, [this, &job] { BeginRemoving(job); });
+}
+
+void Clears::BeginRemoving(Job& job) {
+  job.stage = Job::kRemoving;
+  catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, [] {});
+  StepSoon(job);
+}
+
 // False if the entry must be looked at again.
 bool Clears::Pass(Job& job, Entry& entry) {
-  // One that has no stamp is from a mirror, or else is what an aborted put has left.
-  const bool older = entry.described ? entry.origin.stamp < job.before : entry.inherited;
+  const bool older = IsOlder(entry, job.before);
   // A node that was away may be back with an older version than the entry's.
   if (!older) return entry.Count(Copy::kAway) == 0 || !catalog_.UnheardOf(&entry).leased;
   if (entry.phase < Entry::kLive) return false;
@@ -95,7 +133,10 @@ bool Clears::Pass(Job& job, Entry& entry) {
 // The standby hears first, or else after a takeover it would list what is gone.
 void Clears::Finish(Job& job) {
   auto answer = lifetime_.Guard([this, prefix = job.prefix] {
-    Answer(jobs_.extract(prefix).mapped(), wire::ResponseMessage(wire::OK));
+    Job& done = jobs_.at(prefix);
+    if (!done.waiting.empty()) return Answer(jobs_.extract(prefix).mapped(), wire::ResponseMessage(wire::OK));
+    done.stage = Job::kDone;
+    done.step_timer->Set(services_.loop.Now() + kAwaitCallerFor, [this, prefix] { jobs_.erase(prefix); });
   });
   catalog_.tenure().tombstones().Add(
       job.prefix, job.before, /*of_put=*/false,
@@ -104,6 +145,8 @@ void Clears::Finish(Job& job) {
 
 void Clears::Answer(Job& job, wire::Message answer) {
   for (const Respond& respond : std::exchange(job.waiting, {})) {
+    job.to_remove -= std::min(job.to_remove, job.removed);
+    answer.mutable_response()->set_to_remove(job.to_remove);
     answer.mutable_response()->set_removed(std::exchange(job.removed, 0));
     respond(answer);
   }

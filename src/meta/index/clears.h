@@ -6,6 +6,8 @@
 //  3. Once no node with a lease can have one, it logs the tombstone again. That is for the nodes which have
 //     become absent meanwhile: the first did not raise the floor to them, and may be trimmed while they need
 //     it.
+//
+// Before all that it counts them. Its caller needs the number if an answer is lost, or another owner goes on.
 #pragma once
 
 #include <map>
@@ -29,7 +31,9 @@ class Clears {
     Stamp before;
     std::optional<std::string> passed;  // The last key that it has dealt with.
     size_t retiring = 0;
-    uint64_t removed = 0;  // Since the last answer.
+    uint64_t removed = 0;    // Since the last answer.
+    uint64_t to_remove = 0;  // Those that it has counted, less those in its answers.
+    enum { kCounting, kCounted, kRemoving, kDone } stage = kCounting;
     std::vector<Respond> waiting;
     std::unique_ptr<io::Timer> step_timer;
     std::unique_ptr<io::Timer> answer_timer;
@@ -38,6 +42,8 @@ class Clears {
 
   void StepSoon(Job& job, Duration delay = 0s);
   void Step(Job& job);
+  void Count(Job& job);
+  void BeginRemoving(Job& job);
   bool Pass(Job& job, Entry& entry);
   void Finish(Job& job);
   static void Answer(Job& job, wire::Message answer);

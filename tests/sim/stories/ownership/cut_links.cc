@@ -3,18 +3,6 @@
 
 namespace rangewell::sim {
 
-TEST_P(Story, AClearStillCountsTooFewIfItsShardsAreHandedOver) {
-  constexpr int kKeys = 100;
-  Begin({.nodes = 3, .shards = 16});
-  for (int i = 0; i < kKeys; ++i) sim->Put(0, std::to_string(i), 100, 30s);
-  sim->AwaitCalls();
-  Cut(sim->nodes()[1], Owner("0"));
-  const Call& clear = sim->Await(sim->Clear(0, 60s));
-  EXPECT_CODE(clear, kOk);
-  EXPECT_TRUE(sim->Await(sim->List(0)).listed.empty());
-  EXPECT_LT(clear.cleared, kKeys);
-}
-
 // It depends on who redials first, so there are several cuts.
 TEST_P(Story, APutThatWaitsThroughACutOfTheServersIsStoredOnceItEnds) {
   Begin({.nodes = 3});

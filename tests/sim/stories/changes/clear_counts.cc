@@ -1,0 +1,49 @@
+// A clear counts every object that it removes, though links break and shards change hands meanwhile.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class ClearCount : public Story {
+ protected:
+  static constexpr int kKeys = 400;
+
+  void SetUp() override {
+    Begin({.nodes = 3, .shards = 16});
+    for (int i = 0; i < kKeys; ++i) sim->Put(0, std::to_string(i), 100, 30s);
+    sim->AwaitCalls();
+    sim->RunFor(1s);
+  }
+
+  void ExpectAllCounted(const Call& clear) {
+    EXPECT_CODE(sim->Await(clear), kOk);
+    EXPECT_TRUE(sim->Await(sim->List(0)).listed.empty());
+    EXPECT_EQ(clear.cleared, kKeys);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ClearCount, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(ClearCount, IsWholeThoughItsShardsAreHandedOver) {
+  Cut(sim->nodes()[1], Owner("0"));
+  ExpectAllCounted(sim->Clear(0, 60s));
+}
+
+TEST_P(ClearCount, IsWholeThoughAnswersAreLost) {
+  const Call& clear = sim->Clear(0, 60s);
+  for (uint64_t retired = 10; retired < kKeys; retired += 50) {
+    Until([&] { return Total(&meta::Stats::retirements) >= retired; });
+    sim->network().ResetConnections(Client(0).id(), 100);
+  }
+  ExpectAllCounted(clear);
+}
+
+TEST_P(ClearCount, IsWholeThoughAServerDies) {
+  const Call& clear = sim->Clear(0, 60s);
+  Until([&] { return Total(&meta::Stats::retirements) >= kKeys / 4; });
+  sim->Kill(Owner("0"));
+  ExpectAllCounted(clear);
+}
+
+}  // namespace
+}  // namespace rangewell::sim
