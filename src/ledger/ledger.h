@@ -51,6 +51,7 @@ struct Scan {
   uint32_t limit = 1000;
   bool urgent = false;
   bool with_age = false;
+  bool keys_only = false;  // The values may be left out, and are then empty.
 };
 
 struct Page {

@@ -64,6 +64,7 @@ Request ScanRequest(const Scan& scan, uint64_t revision) {
   // etcd gives an empty or zero `range_end` other meanings.
   if (scan.end <= begin) return ProbeRequest();
   json range = {{"key", Encode(begin)}, {"range_end", Encode(scan.end)}, {"limit", scan.limit}};
+  if (scan.keys_only) range["keys_only"] = true;
   if (revision != 0) range["revision"] = std::to_string(revision);
   return {"/v3/kv/range", range.dump(), true, revision != 0};
 }

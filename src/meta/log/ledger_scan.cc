@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "meta/log/ledger_keys.h"
+
 namespace rangewell::meta {
 namespace {
 
@@ -13,6 +15,14 @@ constexpr Duration kRetryAfter = 50ms;
 constexpr uint32_t kMinPageCells = 16;
 constexpr uint32_t kMaxPageCells = 1000;
 constexpr size_t kMaxRunning = 4;
+constexpr uint32_t kListsWithTheHeads = 48;  // A small pool has no more, and so needs only one call.
+
+ledger::Scan RangeOf(LedgerScan::Logs logs) {
+  ledger::Scan range = keys::Under(keys::kLogs);
+  const uint32_t cells = logs.shards + kListsWithTheHeads;
+  range.limit = cells / (cells / kMaxPageCells + 1);
+  return range;
+}
 
 }  // namespace
 
@@ -27,13 +37,21 @@ LedgerScan::LedgerScan(io::Loop& loop, ledger::Ledger& ledger, ledger::Scan rang
   ReadPage();
 }
 
+LedgerScan::LedgerScan(io::Loop& loop, ledger::Ledger& ledger, Logs logs,
+                       std::function<void(const ledger::Cell&)> on_cell, io::Callback done)
+    : LedgerScan(loop, ledger, RangeOf(logs), std::move(on_cell), std::move(done)) {
+  of_logs_ = true;
+}
+
 void LedgerScan::ReadPage() {
   ledger_.Read(rest_, kPageTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
-    rest_.limit = std::clamp(page ? rest_.limit * 2 : rest_.limit / 8, kMinPageCells, kMaxPageCells);
+    rest_.limit = std::clamp(page ? rest_.limit * 2 : rest_.limit / 8, kMinPageCells, largest_page_);
     if (!page) return retry_timer_->Set(loop_.Now() + kRetryAfter, [this] { ReadPage(); });
     for (const ledger::Cell& cell : page->cells) on_cell_(cell);
     if (!page->more || page->cells.empty()) return std::exchange(done_, nullptr)();
     rest_.begin = page->cells.back().key + '\0';
+    rest_.keys_only = of_logs_ && rest_.begin >= keys::kLists;
+    if (rest_.keys_only) largest_page_ = kMaxPageCells;
     ReadPage();
   }));
 }

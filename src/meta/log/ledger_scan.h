@@ -16,6 +16,13 @@ class LedgerScan {
   // `done` may destroy the scan. Neither callback runs inside the constructor.
   LedgerScan(io::Loop& loop, ledger::Ledger& ledger, ledger::Scan range,
              std::function<void(const ledger::Cell&)> on_cell, io::Callback done);
+  // Of the heads of a pool's logs, and its lists of nodes. In a large pool those are megabytes, so all but
+  // the first few may come without their values.
+  struct Logs {
+    int shards;
+  };
+  LedgerScan(io::Loop& loop, ledger::Ledger& ledger, Logs logs,
+             std::function<void(const ledger::Cell&)> on_cell, io::Callback done);
 
  private:
   void ReadPage();
@@ -23,6 +30,8 @@ class LedgerScan {
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   ledger::Scan rest_;
+  uint32_t largest_page_ = rest_.limit;
+  bool of_logs_ = false;
   std::function<void(const ledger::Cell&)> on_cell_;
   io::Callback done_;
   std::unique_ptr<io::Timer> retry_timer_;

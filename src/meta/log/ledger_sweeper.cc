@@ -45,7 +45,8 @@ void LedgerSweeper::FindUnusedLists() {
     for (const wire::View& view : head.views()) referred_to_.insert(view.members());
     for (const auto& absence : head.absences()) referred_to_.insert(absence.nodes());
   };
-  scan_.emplace(loop_, ledger_, keys::Under(keys::kLogs), look, [this] { DeleteUnusedLists(); });
+  scan_.emplace(loop_, ledger_, LedgerScan::Logs{membership_.map().shards_size()}, look,
+                [this] { DeleteUnusedLists(); });
 }
 
 // Only a list's maker begins to refer to it. So one that its maker had given up before this sweep began, and

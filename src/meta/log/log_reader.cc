@@ -7,6 +7,13 @@
 
 namespace rangewell::meta {
 
+std::set<uint64_t> ListsOf(const wire::LogHead& head) {
+  std::set<uint64_t> lists;
+  for (const wire::View& view : head.views()) lists.insert(view.members());
+  for (const auto& absence : head.absences()) lists.insert(absence.nodes());
+  return lists;
+}
+
 void LogReader::Read(uint32_t shard, std::function<void(Found)> done) {
   waiting_.push_back({shard, std::move(done)});
   if (!scan_) timer_->Set(loop_.Now(), [this] { Begin(); });
@@ -20,8 +27,36 @@ void LogReader::Begin() {
       heads_[cell.key] = cell;
     }
   };
-  scan_.emplace(loop_, ledger_, keys::Under(keys::kLogs), keep,
-                [this, requests = std::exchange(waiting_, {})] { Finish(requests); });
+  scan_.emplace(loop_, ledger_, LedgerScan::Logs{membership_.map().shards_size()}, keep,
+                [this, requests = std::exchange(waiting_, {})] { ReadLists(requests); });
+}
+
+// Those that the logs refer to, and that came without their values.
+void LogReader::ReadLists(const std::vector<Request>& requests) {
+  std::set<uint64_t> unread;
+  for (const Request& request : requests) {
+    const auto cell = heads_.find(keys::Head(request.shard));
+    if (wire::LogHead head; cell != heads_.end() && ParseChecked(cell->second, head))
+      unread.merge(ListsOf(head));
+  }
+  std::erase_if(unread, [&](uint64_t id) {
+    return !stored_lists_.contains(id) || !stored_lists_.at(id).cell.value->empty();
+  });
+  lists_awaited_ = unread.size();
+  if (unread.empty()) return Finish(requests);
+  for (const uint64_t id : unread) {
+    turns_.Take([this, id, requests, alive = lifetime_.Watch()](ScanTurns::Turn turn) {
+      if (alive.expired()) return;
+      StoredList& list = stored_lists_.at(id);
+      list.turn = std::move(turn);
+      list.scan = std::make_unique<LedgerScan>(
+          loop_, ledger_, keys::Only(list.cell.key), [&list](const ledger::Cell& cell) { list.cell = cell; },
+          [this, &list, requests] {
+            list.turn.reset();
+            if (--lists_awaited_ == 0) Finish(requests);
+          });
+    });
+  }
 }
 
 void LogReader::Finish(const std::vector<Request>& requests) {

@@ -4,12 +4,15 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "meta/log/ledger_scan.h"
 #include "meta/log/log_state.h"
 
 namespace rangewell::meta {
+
+std::set<uint64_t> ListsOf(const wire::LogHead& head);  // The ids of all that it refers to.
 
 class LogReader {
  public:
@@ -33,9 +36,12 @@ class LogReader {
   struct StoredList {
     ledger::Cell cell;
     NodeListPtr parsed = nullptr;
+    ScanTurns::Turn turn = nullptr;
+    std::unique_ptr<LedgerScan> scan = nullptr;
   };
 
   void Begin();
+  void ReadLists(const std::vector<Request>& requests);
   void Finish(const std::vector<Request>& requests);
   Found Assemble(uint32_t shard);
   bool AddList(LogState& log, uint64_t id);
@@ -47,8 +53,11 @@ class LogReader {
   std::vector<Request> waiting_;  // For the next pass.
   std::optional<LedgerScan> scan_;
   std::map<std::string, ledger::Cell> heads_;
+  ScanTurns turns_;
+  size_t lists_awaited_ = 0;
   std::map<uint64_t, StoredList> stored_lists_;
   std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta

@@ -55,6 +55,27 @@ TEST_P(Story, ATakeoverEndsThoughLargePagesNeverArriveInTime) {
   sim->ledger().ignores = nullptr;
 }
 
+TEST_P(Story, NeitherAnHeirNorASweepReadsTheListsThatItDoesNotNeed) {
+  Begin();
+  Put("k");
+  // These come before those that the logs refer to.
+  const std::string last_unused = meta::keys::List(0, 300);
+  for (uint64_t id = 1; id <= 300; ++id)
+    sim->metas()[0].ledger->Apply({.writes = {{meta::keys::List(0, id), "unused"}}}, 1s,
+                                  [](ledger::Commit) {});
+  Until([&] { return sim->ledger().contents().cells.contains(last_unused); });
+  sim->RunFor(1s);
+  sim->ledger().ignores = [&](const ledger::Scan& scan) {
+    if (scan.begin == meta::keys::kLogs) return scan.limit > 60;
+    return !scan.keys_only && scan.begin >= meta::keys::kLists && scan.begin <= last_unused;
+  };
+  sim->Kill(Owner("k"));
+  EXPECT_TRUE(sim->Await(sim->Remove(0, "k", 4s)).yes);
+  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  Until([&] { return !sim->ledger().contents().cells.contains(last_unused); });
+  sim->ledger().ignores = nullptr;
+}
+
 // Only a node that has missed a change has to wait for them.
 TEST_P(Story, AShardOpensBeforeItsTombstonesAreLoaded) {
   Begin({.shards = 1});
