@@ -11,7 +11,7 @@ constexpr Duration kOverdueAfter = 200ms;
 
 void Store::SetClocks(std::span<const uint32_t> shards, const ClockReading& reading) {
   std::lock_guard lock(mutex_);
-  for (const uint32_t shard : shards) expiries_.SetClock(shard, reading);
+  expiries_.SetClocks(shards, reading);
 }
 
 void Store::ExpectExpiry(const Replica& replica) {
@@ -28,7 +28,7 @@ void Store::NoteExpiry(std::string_view key, uint64_t expires_ms) {
   const Time expires = expiries_.TimeOf(key, expires_ms);
   if (expires >= next_expiry_) return;
   next_expiry_ = expires;
-  leases_.SetSweepOverdueAt(expires + kOverdueAfter);
+  leases_.SetSweepOverdueAt(expires - expiries_.longest_doubt() + kOverdueAfter);
   hooks_.on_earlier_expiry();
 }
 
@@ -36,8 +36,8 @@ bool Store::HasExpired(const Version& version, Time now) {
   const auto relay = relays_.Peek(version);
   std::lock_guard lock(mutex_);
   if (const Replica* replica = FindPublished(version))
-    return now >= expiries_.TimeOf(replica->key(), replica->origin().expires_ms);
-  return relay && now >= expiries_.TimeOf(relay->options().key, relay->options().expires_ms);
+    return now >= expiries_.EndOfService(replica->key(), replica->origin().expires_ms);
+  return relay && now >= expiries_.EndOfService(relay->options().key, relay->options().expires_ms);
 }
 
 Time Store::SweepExpired(size_t most) {
@@ -63,7 +63,7 @@ Time Store::SweepExpired(size_t most) {
   lock.unlock();
   for (Relay* relay : expired_relays) relays_.Lose(*relay);
   lock.lock();
-  leases_.SetSweepOverdueAt(next_expiry_ + kOverdueAfter);
+  leases_.SetSweepOverdueAt(next_expiry_ - expiries_.longest_doubt() + kOverdueAfter);
   return next;
 }
 

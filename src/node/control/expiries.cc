@@ -10,6 +10,8 @@ namespace {
 
 // What this node's clock may have gained since the last heartbeat before the put.
 constexpr Duration kMargin = WithClockMargin(kSilenceLimit) - kSilenceLimit;
+// Of the 2 s that are promised, the rest is for an overdue sweep.
+constexpr Duration kServedLateFor = 1700ms;
 
 // Past the year 2109, a sum of times could overflow.
 Duration SinceEpoch(uint64_t unix_ms) {
@@ -26,7 +28,22 @@ void Expiries::SetClock(uint32_t shard, const ClockReading& reading) {
   Shard& clock = shards_.at(shard);
   const Duration since = reading.heard - std::exchange(clock.read_at, reading.heard);
   const Duration known = clock.to_unix_time ? *clock.to_unix_time - (WithClockMargin(since) - since) : least;
+  const Duration ceiling =
+      clock.to_unix_time ? known + clock.spread + 2 * (WithClockMargin(since) - since) : most;
   clock.to_unix_time = std::clamp(known, least, most);
+  clock.spread = std::clamp(ceiling, least, most) - *clock.to_unix_time;
+}
+
+void Expiries::SetClocks(std::span<const uint32_t> shards, const ClockReading& reading) {
+  for (const uint32_t shard : shards) SetClock(shard, reading);
+  longest_doubt_ = 0s;
+  for (const Shard& shard : shards_) longest_doubt_ = std::max(longest_doubt_, shard.Doubt());
+}
+
+Duration Expiries::Shard::Doubt() const { return std::max<Duration>(spread + kMargin - kServedLateFor, 0s); }
+
+Time Expiries::EndOfService(std::string_view key, uint64_t expires_ms) const {
+  return TimeOf(key, expires_ms) - shards_[ShardOfKey(key)].Doubt();
 }
 
 Time Expiries::Shard::TimeOf(uint64_t expires_ms) const {

@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "storage/index/replica.h"
@@ -25,9 +26,14 @@ class Expiries {
  public:
   void Reset(size_t shard_count) { shards_ = std::vector<Shard>(shard_count); }
   void SetClock(uint32_t shard, const ClockReading& reading);
+  void SetClocks(std::span<const uint32_t> shards, const ClockReading& reading);
 
   // The node's own time for that expiry. It is kNever for none, and until the shard's clock is known.
   Time TimeOf(std::string_view key, uint64_t expires_ms) const;
+
+  // From when it must not be served. That is sooner if the owner's clock is known only roughly.
+  Time EndOfService(std::string_view key, uint64_t expires_ms) const;
+  Duration longest_doubt() const { return longest_doubt_; }  // By how much, at most.
 
   // For published replicas. Both do nothing for one that never expires.
   void Add(const storage::Replica& replica);
@@ -39,8 +45,10 @@ class Expiries {
  private:
   struct Shard {
     Time TimeOf(uint64_t expires_ms) const;
+    Duration Doubt() const;
 
     std::optional<Duration> to_unix_time;  // It errs on the low side, so that nothing expires early.
+    Duration spread{};                     // The most by which it errs.
     Time read_at;
     absl::btree_set<std::pair<uint64_t, Version>> replicas;
   };
@@ -48,6 +56,7 @@ class Expiries {
   size_t ShardOfKey(std::string_view key) const { return ShardOf(StableHash(key), shards_.size()); }
 
   std::vector<Shard> shards_{1};
+  Duration longest_doubt_{};
 };
 
 }  // namespace rangewell::node

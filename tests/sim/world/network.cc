@@ -44,6 +44,7 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(Process& process, const st
 
 std::unique_ptr<io::Stream> Network::Connect(Process& process, const std::string& address) {
   auto socket = std::make_shared<Socket>(process, *this);
+  if (blackholed.contains(address)) return MakeStream(socket);
   if (const auto port = ports_.find(address); port != ports_.end() && !firewalled.contains(address)) {
     Send(process.place(), port->second.process->place(), 0, [=, this] { Accept(socket, port->second); });
   } else {
@@ -113,7 +114,8 @@ Duration Network::ExtraDelay(int from, int to) {
   Duration delay = 0s;
   for (const auto& [id, obstacle] : obstacles_) {
     if (obstacle.delay == kForever || !InTheWay(obstacle, from, to)) continue;
-    delay = std::max(delay, scheduler_.dice().Between(obstacle.delay / 2, obstacle.delay));
+    delay = obstacle.steady ? delay + obstacle.delay
+                            : std::max(delay, scheduler_.dice().Between(obstacle.delay / 2, obstacle.delay));
   }
   return delay;
 }

@@ -44,6 +44,7 @@ struct Obstacle {
   int from = kAnywhere;
   int to = kAnywhere;
   Duration delay = kForever;  // Each segment is up to this much later. Forever is a cut.
+  bool steady = false;        // It is exactly that much later.
 };
 
 class Network {
@@ -71,6 +72,10 @@ class Network {
 
   // Addresses to which new connections are refused. Those that are open go on.
   std::set<std::string> firewalled;
+  std::set<std::string> blackholed;  // The same, but they get no answer.
+  // From one place to another, a segment of more than a packet is lost for good, and so is all that follows
+  // it.
+  std::set<std::pair<int, int>> narrow;
 
   // A default Sickness heals the host.
   void SetSickness(int host, Sickness sickness) { sicknesses_[host] = sickness; }

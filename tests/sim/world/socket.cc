@@ -193,6 +193,8 @@ void Socket::SendWritten(const std::shared_ptr<Socket>& peer) {
   const size_t bytes = std::min<size_t>(peer->written_by_peer_ - sent_, std::max(room, kPacketBytes));
   acknowledged_ = sent_ += bytes;
   const bool last = closed_ && sent_ == peer->written_by_peer_;
+  stuck_ |= bytes > kPacketBytes && network_.narrow.contains({place().id, peer_place_.id});
+  if (stuck_) return;
   const Instant left =
       network_.Send(place(), peer_place_, bytes, [peer, up_to = sent_, last] { peer->Receive(up_to, last); });
   waits_for_link_ = bytes > room || sent_ < peer->written_by_peer_;

@@ -82,6 +82,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::list<io::Descriptor> attached_by_peer_;
 
   uint64_t sent_ = 0;  // How far this end has sent what it wrote.
+  bool stuck_ = false;
   bool waits_for_link_ = false;
 
   // On a shaped link: how much more it may send.

@@ -37,13 +37,13 @@ TEST(Expiries, AnAnswerThatWasHeldUpDelaysThemOnlyByWhatTheClockMayHaveGained) {
   EXPECT_LE(expiries.TimeOf("k", OwnerDate(9100ms)), NodeTime(10100ms));
 }
 
-// A known issue: it should expire within 2 s.
-TEST(Expiries, ButALinkThatHoldsUpEveryAnswerStillMakesThemLate) {
+TEST(Expiries, BehindALinkThatHoldsUpEveryAnswerACopyIsKeptButNotServedLate) {
   Expiries expiries;
   Hear(expiries, 0s, 1ms);
   for (Duration asked = 1s; asked <= 60s; asked += 1s)
     expiries.SetClock(0, {OwnerDate(asked), NodeTime(asked), NodeTime(asked + 2500ms)});
-  EXPECT_GT(expiries.TimeOf("k", OwnerDate(61s)), NodeTime(63s));
+  EXPECT_GE(expiries.EndOfService("k", OwnerDate(61s)), NodeTime(61s));
+  EXPECT_LT(expiries.EndOfService("k", OwnerDate(61s)), NodeTime(62800ms));
 }
 
 }  // namespace

@@ -99,6 +99,21 @@ TEST_P(Expiry, ASilentHolderDelaysNoMiss) {
   EXPECT_CODE(sim->Await(sim->List(1, 1s)), kOk);
 }
 
+TEST_P(Expiry, ASlowLinkFromTheOwnerMakesNoReadLate) {
+  Begin({.nodes = 1, .metas = 1, .replicas = 1});
+  PutFor(60s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  CutFromMetas(Client(1));
+  std::vector<Network::ObstacleId> delays;
+  for (int i = 0; i < 5; ++i, sim->RunFor(2s))  // A sudden one would pass for silence.
+    delays.push_back(sim->network().Add({Owner("k").id(), sim->nodes()[0].id(), 500ms, /*steady=*/true}));
+  sim->RunFor(expires - 100ms - sim->now());
+  EXPECT_CODE(Read("k", 1), kOk);
+  sim->RunFor(expires + 2s - sim->now());
+  EXPECT_FALSE(Read("k", 1).ok());
+  for (const auto delay : delays) sim->network().Remove(delay);
+}
+
 TEST_P(Expiry, ItNeedsNoLedger) {
   Begin();
   PutFor(30s);
