@@ -123,6 +123,7 @@ void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Ma
     wire::View& marked = *mark.add_views() = view;
     marked.clear_members();
     marked.clear_gone();
+    marked.clear_addresses();
     marked.set_has_this_node(IsMember(log, view, node));
   }
 }

@@ -4,8 +4,10 @@
 #include <ranges>
 #include <utility>
 
+#include "base/ids.h"
 #include "meta/ownership/absences.h"
 #include "wire/absent_nodes.h"
+#include "wire/marks.h"
 
 namespace rangewell::meta {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 constexpr Duration kPausePerView = 25ms;
 constexpr int kViewsWithoutPause = 4;
 constexpr Duration kLogProgressEvery = 1min;
+constexpr uint32_t kSpareAddresses = 16;   // Beyond those that can close a view.
 constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
 
 // False if some cannot be named.
@@ -241,13 +244,30 @@ bool Views::HasLeft(const wire::View::Server& server, const wire::View& view) co
 }
 
 void Views::NoteMark(NodeId node, const wire::Mark& mark) {
-  for (const wire::View& view : mark.views()) {
-    const auto unnamed = [&](const wire::View& own) {
-      return own.members() == 0 && wire::TagOf(own) == wire::TagOf(view);
-    };
-    if (view.has_this_node() && std::ranges::any_of(log_.draft().head.views(), unnamed))
-      self_named_[wire::TagOf(view)].insert(node);
+  const uint64_t address = StableHash(services_.roster[node].address());
+  for (int i = 0; i < log_.draft().head.views_size(); ++i) {
+    const wire::View& view = log_.draft().head.views(i);
+    if (view.members() != 0 || !wire::ShowsMembership(mark, wire::TagOf(view))) continue;
+    self_named_[wire::TagOf(view)].insert(node);
+    // For a later owner, since the node may lose its mark before the view has closed.
+    if (!view.servers().empty() && std::ranges::count(view.addresses(), address) == 0 &&
+        std::cmp_less(view.addresses_size(), MembersToClose(view) + kSpareAddresses))
+      log_.Amend().head.mutable_views(i)->add_addresses(address);
   }
+}
+
+// Of a view without a list: the addresses of members at which no node can still have a lease under it.
+size_t Views::CountAddressesMovedOn(const wire::View& view, const std::function<bool(NodeId)>& moved_on) {
+  std::map<uint64_t, bool> by_address;
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    const uint64_t address = StableHash(node.address());
+    if (std::ranges::count(view.addresses(), address) == 0) continue;
+    by_address.try_emplace(address, true).first->second &=
+        moved_on(node.id) && (node.displaced || node.reach == NodeInfo::kReached);
+  }
+  // A member may be running still, where only another server hears it.
+  return services_.roster.StrangerHeardElsewhere() ? 0
+                                                   : std::ranges::count(std::views::values(by_address), true);
 }
 
 bool Views::IsClosed(const wire::View& view, Time superseded) {
@@ -261,7 +281,8 @@ bool Views::IsClosed(const wire::View& view, Time superseded) {
   const size_t moved = view.members() != 0 ? std::ranges::count_if(log_.draft().Nodes(view.members()),
                                                                    moved_on, &NodeList::Member::node)
                                            : std::ranges::count_if(self_named_[wire::TagOf(view)], moved_on);
-  return moved + view.gone() >= MembersToClose(view);
+  return moved + view.gone() >= MembersToClose(view) ||
+         (!view.addresses().empty() && CountAddressesMovedOn(view, moved_on) >= MembersToClose(view));
 }
 
 // Whether every lease under the superseded view at that place in the draft has. If not, notes how far it is.

@@ -66,6 +66,7 @@ class Views {
   void Announce(const wire::View& current);
   bool IsBefore(const wire::View& view, uint64_t index) const;
   bool HasLeft(const wire::View::Server& server, const wire::View& view) const;
+  size_t CountAddressesMovedOn(const wire::View& view, const std::function<bool(NodeId)>& moved_on);
   bool IsClosed(const wire::View& view, Time superseded);
   bool HasRunOut(int place, bool leaves_any, Time last_lease);
   void Retire(const wire::View& current);

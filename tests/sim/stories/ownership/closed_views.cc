@@ -39,8 +39,8 @@ TEST_P(ClosedViews, NodesThatRunAgainAreEnoughSoonAfterAWipe) {
   EXPECT_TRUE(Put("k").yes);
 }
 
-// A known issue. Only the server could close those views, since no node that runs can say that it was in one.
-TEST_P(ClosedViews, AViewWithoutNamesWaitsForItsServerThoughEveryNodeRunsAgain) {
+// No node that runs can say that it was in one of those views.
+TEST_P(ClosedViews, AViewWithoutNamesClosesOnceEveryNodeRunsAgain) {
   Begin({.nodes = 2, .metas = 3, .shards = 1});
   Put("k");
   sim->Kill(Owner("k"), /*lose_power=*/true);
@@ -52,7 +52,7 @@ TEST_P(ClosedViews, AViewWithoutNamesWaitsForItsServerThoughEveryNodeRunsAgain) 
   }
 
   sim->RunFor(30s);
-  EXPECT_CODE(Put("k"), kUnavailable);  // It should succeed.
+  EXPECT_TRUE(Put("k").yes);
 }
 
 }  // namespace
