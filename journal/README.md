@@ -165,6 +165,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota (open)
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
+- [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
 - [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
@@ -174,7 +175,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns
 - [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas`
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
-- [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed (open)
+- [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
 - [client-joined-the-wrong-pool.md](bugs/client-joined-the-wrong-pool.md): A client that listed two pools stayed in the wrong one
 - [client-joins-a-pool-at-a-former-address.md](bugs/client-joins-a-pool-at-a-former-address.md): A client goes over to another pool that has a former meta server's address
@@ -371,7 +372,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
-- [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long (open)
+- [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long
 - [slow-log-slows-a-node.md](bugs/slow-log-slows-a-node.md): A slow or stalled log slowed its server
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
 - [small-gaps-in-fixes.md](bugs/small-gaps-in-fixes.md): Small gaps in four fixes (open)
@@ -444,7 +445,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
 - [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`
-- [walled-node-noticed-late.md](bugs/walled-node-noticed-late.md): A node whose port drops packets is given up after 16 s, not 5 to 10 (open)
+- [walled-node-noticed-late.md](bugs/walled-node-noticed-late.md): A node whose port drops packets is given up after 16 s, not 5 to 10
 - [weights-changed-unseen.md](bugs/weights-changed-unseen.md): Weights can change where a connector cannot see it
 - [weights-outside-the-folder.md](bugs/weights-outside-the-folder.md): Weights outside a model's folder were no part of its name
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size

@@ -33,7 +33,7 @@ The second had been hidden: its story made "an earlier pool" by a wipe, which no
 | `APoolThatTheNodesHaveLeftDoesNotComeBack`, `ABackupOfAnEarlierPoolBringsNothingBack…` | Nothing comes back, but the pool serves only after another `init --replace` | **Not listed,** but prescribed: a pool's id never changes |
 | `ANodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThemOnceItRestarts`, which was half of `ANodeOfAnEarlierPoolThatWakes…` | That node needs a restart | The same |
 
-Three known issues stay, though they are not among the design's two cases that cannot be won: `APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline`,
+Three known issues stay, though they are not among the design's two cases that cannot be won: [a put that gives up](bugs/aborted-put-gives-up.md),
 which the design prescribes, `AnEvictedObjectIsStillNoMissIfEveryServerMissesSomeNode` and `RepairsStillWaitWhileTheLedgerIsAwayHalfOfTheTime`.
 Those two cases are `ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone` and `ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger`.
 

@@ -11,6 +11,9 @@ In the audit's `flapping_owner`, 10 of 519 puts had ended this way, and in one r
 
 **Cost.** A field in `Verdict`, and up to 4 KB for each shard.
 
-**Still open.** If the key has no record, a holder cannot vouch, and no owner remembers an abort, the put still ends as *unavailable*: the owner has died too, or the commit never reached it.
-Nothing that is left then differs from a put that was read and removed. Only a trace of each remove in the ledger would tell them apart, and I did not try that.
-`APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline` expects the error.
+**The second fix.** The put still gave up if that owner died too, or the commit never reached it. But no holder commits before all have prepared, so *one* whose replica went unprepared proves that none did. An abort now sets a replica back to that state before it drops it.
+Two traps, both found by reading: kept memory brought every dropped replica back as unprepared, and an upload that was held up can leave a second sealed replica. The proof is not used for a node that was written to twice.
+The stories are `APutThatADeadOwnerAbortedUnheardStartsAgain` and `APutWhoseCommitNeverArrivedStartsAgainThoughAHolderHasDiedToo`.
+
+**Still open.** All holders have prepared, and then the owner and one holder die. In one run that holder never heard of a commit. In another it committed and served a read, and after its death a remove returned *false*. What is left is the same in both, unless every such remove leaves a trace in the ledger.
+`APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo` expects the error.

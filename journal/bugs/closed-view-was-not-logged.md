@@ -12,5 +12,6 @@ Allowing polls only of views that have stood for a lease was the other proposal.
 
 **Cost.** Up to one more entry in each shard's log when nodes join.
 
-**Still open.** A view without names cannot close if its server died before the wipe was repaired, its nodes have all restarted empty, and the owner that had heard them is gone too. That takes as many deaths as the table says, but their successors should end the wait.
-It needs the members' names in the marks. The story `AViewWithoutNamesWaitsForItsServerThoughEveryNodeRunsAgain` shows it.
+**The second fix.** A view without names could not close if its server died before the wipe was repaired, its nodes all restarted empty, and the owner that had heard them was gone too.
+That owner now logs the hashes of those nodes' addresses with the view, a quarter of them and 16 more. A later owner counts each address at which a node answers that has a later view.
+Names in the marks would also cover an owner that logged nothing, but 600 of them would go to every node for each view of each shard. The story is `AViewWithoutNamesClosesOnceEveryNodeRunsAgain`, which expected the failure before.

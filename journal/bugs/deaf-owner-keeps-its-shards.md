@@ -4,4 +4,10 @@
 
 **The causes, by reading.** One poll in which this server hears a new node first sets `hearing_more_for` back to zero. And the small pulse that opens each new stream counts as hearing the node, though its inventory never arrives.
 
-**Still open.** No fix has been tried, and there is no test. Each missed node could be timed by itself, and count as heard only once its inventory is complete.
+**The fixes.** Another server's lead now pauses while that server misses a node, and is lost only after 3 s of that.
+A node whose stream has broken three times before its inventory ended is left out of what its server says that it hears. Each new stream then begins with an order to send 16 KiB, whose arrival ends that.
+A timer would not do: a server without shards gets no large message, so it would take them back, and fail again.
+
+**The cost.** An owner that does not hear such a node at all may take it for silent, though its small packets reach another server.
+
+**The tests.** `AnOwnerThatMissesANodeHandsOverThoughAnotherKeepsRestarting` and `AnOwnerHandsOverForAsLongAsItLosesANodesLargePackets`.

@@ -1,6 +1,6 @@
 # A change to the map landed on a map that its server had never seen
 
-**Who found it.** The simulator, run by the lead developer, a model: seed 40000141, once [another fix](clone-before-the-logs.md) had given it a new run. Seed 45017191 of `217af9ec` ends with the same message, and was not looked into.
+**Who found it.** The simulator, run by the lead developer, a model: seed 40000141, once [another fix](clone-before-the-logs.md) had given it a new run. Seed 45017191 of `217af9ec` has the same cause, by its replay on that commit: wipes at 0.8 and 5.1 s each led to a second map with one member, and at 5.4 s the other server's join landed just as that server noticed the wipe.
 
 **How it showed.** The ledger was wiped twice in 60 ms. A shard then got a new owner without a higher assignment.
 

@@ -13,6 +13,6 @@ That is already the rule for a server that keeps losing the ledger, so one whose
 
 With only that, the test passed but took a minute: a client that was denied did not ask for a new map. It now does.
 
-**Still open.** A server cannot know that only some client distrusts its authority.
+**The third fix.** A server cannot know that only some client distrusts its authority. So a client whose handshake is denied has another server forward its calls, at once. That server checks the token itself, as for any forwarded call.
 
-**Tests.** `test_reads_get_round_a_meta_server_with_a_bad_certificate` and `test_puts_get_round_a_node_with_a_bad_certificate`. `test_puts_get_round_a_meta_server_with_a_bad_certificate` is expected to fail. They use an authority that only the client distrusts, so that they need no clock.
+**Tests.** `test_reads_get_round_a_meta_server_with_a_bad_certificate`, `test_puts_get_round_a_node_with_a_bad_certificate` and `test_changes_and_misses_get_round_a_meta_server_with_a_bad_certificate`. They use an authority that only the client distrusts, so that they need no clock.

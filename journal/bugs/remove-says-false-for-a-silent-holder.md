@@ -15,6 +15,9 @@
 
 So the answer agrees with a read at the moment of its return. What was missing is that the documents said so, which promise 7 now does.
 
+**The other cases.** An owner that has the entry, its own or from a mirror, says *true* to a remove that comes within the lease. After the lease it says *false*, and a stat and a listing lack the key too.
+It could say *true* there, but a key that has been a miss for an hour would then be "removed", and the three calls would disagree. So nothing changed. `ARemoveSaysFalseOfASilentHoldersObjectOnlyIfAStatAndAListingLackItToo` holds all three owners to that.
+
 **Tests.** `RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew` and `RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew` allow *false* only after a whole lease.
 
 **Checked** by the lead developer, a model, who did not write this. The two pools are alike to every process that can be heard, so the argument holds. Promise 7 had not said what *false* means, and lost nothing by the new sentence.

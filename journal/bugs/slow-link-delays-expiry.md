@@ -1,6 +1,6 @@
 # Behind a very slow link, an expired object is read too long
 
-**This bug is open.** It came with [the fix of early expiry](expired-early-after-a-silence.md).
+It came with [the fix of early expiry](expired-early-after-a-silence.md).
 
 **Who found it.** A tester of the core, a model.
 
@@ -8,8 +8,9 @@
 
 **The cause.** A node keeps only a lower bound of its owner's clock, and allows its own to gain a tenth. So that bound sinks by the link's delay.
 
-**Why the fix stays.** The old bug dropped live objects after an ordinary cut. This one needs a delay of over 1.7 s that lasts for at least 17 s.
+**The fix.** The node keeps the upper bound too. It still drops a copy by the lower one, but says that it lacks it from 1.7 s after the upper one has passed the expiry. The reader then asks the owner, which alone says *miss*.
+Giving the client the time that is left would not have covered a standby's placements.
 
-**The fix to try.** Keep the upper bound too, and refuse reads as *unavailable* once that is 2 s past the expiry. Or give the client the time that is left with its placement.
+**The cost.** If the delay is on the way *to* the meta server, reads of an object fail in its last moments, for that delay less 1.7 s.
 
-**The test.** `ButALinkThatHoldsUpEveryAnswerStillMakesThemLate` asserts today's behaviour.
+**The tests.** `BehindALinkThatHoldsUpEveryAnswerACopyIsKeptButNotServedLate`, and the story `ASlowLinkFromTheOwnerMakesNoReadLate`.

@@ -27,12 +27,22 @@ A holder may stall after the order to commit has left. I considered three ways t
 
 Some message is always the last, and the answer to the writer can stall as well. The `ttl` counts from the commit, as the manual says.
 
-## Still open
+## When the shard changes hands
 
-If the shard changes hands while the put waits for its tombstone, the next owner finds prepared replicas and commits them with the first date. After a stall of 3 s, an object with a `ttl` of 10 s is a miss before 9 s.
-`ButItStillDoesIfTheShardChangesHandsMeanwhile` shows it.
+If that happened while the put waited for its tombstone, the next owner found prepared replicas and committed them with the first date. After a stall of 3 s, an object with a `ttl` of 10 s was a miss before 9 s.
 
-Starting the `ttl` afresh there is not safe. A holder that was only prepared may return long after the others had committed, the put was acknowledged and the object expired. It would then revive the object.
+| Way | Outcome |
+| --- | --- |
+| Start the `ttl` afresh at that commit | A holder that was only prepared may return long after the object has expired, and would revive it |
+| The same, if every holder says that it is only prepared | My first plan, and wrong: the writer may have made the put good on other nodes meanwhile |
+| Never finish a put that has a `ttl` | Its tombstone would end an absent node's version, though no put took effect |
+| **Start it again when the writer comes back** | Chosen. Only the writer knows that the put has not been acknowledged, and without one the first date misleads nobody |
 
-**To try next.** It is safe if *every* member of the replica set reports itself as only prepared. So keep the length of the `ttl` with a prepared replica, and let the new owner put off the commit until each member has reported or is absent.
-That changes when an inventory may end, and so belongs in the model first.
+The owner names no node for the writer, whose commit then brings the `ttl`. So no message changed. The `ttl` counts from when this owner committed. If a holder shows that the earlier owner had committed, all get that one's date.
+A prepared replica whose first date has passed is dropped, and its writer starts again.
+
+**The cost.** If a holder has failed too, nobody knows whether it served the object, or since when. That put now ends as *unavailable*, where it said *true*.
+
+**What is left.** If the shard changes hands a second time before the writer is back, the third owner sees only committed replicas, and keeps the first date. I saw this by reading.
+
+**The tests.** `NorIfTheShardChangesHandsMeanwhile`, `NorIfThatTakesLongerThanTheTtl` and `APutWhoseDateNobodyKnowsIsNotAcknowledged` failed on 8 of 8 seeds before, and `AHolderThatTheNextOwnerCommitsGetsTheDateOfOneThatHadCommitted` on 7.

@@ -56,7 +56,7 @@ wire::Heard Roster::Heard() const {
   const Time now = loop_.Now();
   wire::Heard heard;
   for (const NodeInfo& node : nodes_) {
-    if (Hears(node, now)) heard.add_nodes(node.name_hash);
+    if (Hears(node, now) && !node.loses_large_packets()) heard.add_nodes(node.name_hash);
   }
   std::ranges::sort(*heard.mutable_nodes());
   return heard;
@@ -173,7 +173,10 @@ void Roster::Checked(NodeInfo& node, bool answered) {
   if (std::exchange(node.answers_at_check, answers_) == answers_ && node.reach != NodeInfo::kUntried &&
       node.checks_missed > 0)
     return;
-  node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, NodeInfo::kMaxChecksMissed);
+  // One that waited in vain counts for those that would have been refused meanwhile.
+  const auto missed = static_cast<int>(
+      std::clamp(loop_.Now() - node.checked, kHeartbeatInterval, kSilenceLimit) / kHeartbeatInterval);
+  node.checks_missed = answered ? 0 : std::min(node.checks_missed + missed, NodeInfo::kMaxChecksMissed);
   if (node.reach == NodeInfo::kReached && !node.out_of_reach()) return;
   const NodeInfo::Reach reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;
   if (std::exchange(node.reach, reach) == reach) return;
@@ -210,6 +213,12 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
   node.host = host;
   by_host_[host].push_back(&node);
   AwardAddress(node.address());
+  if (!node.loses_large_packets()) return;
+  wire::Order order;
+  order.set_kind(wire::Order::SEND_PADDING);
+  Send(node, std::move(order), [&node](const wire::Response* response) {
+    if (response != nullptr) node.inventories_broken = 0;
+  });
 }
 
 void Roster::TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat) {

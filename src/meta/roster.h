@@ -40,6 +40,7 @@ struct NodeInfo {
   Reach reach = kUntried;
   int checks_missed = 0;  // In a row.
   uint64_t answers_at_check = 0;
+  int inventories_broken = 0;  // Since it last showed that its large packets arrive.
   Time checked = kLongAgo;
   wire::NodeHeartbeat heartbeat;
   // Taken out of the heartbeat, which every client may see.
@@ -70,6 +71,7 @@ struct NodeInfo {
   PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
+  bool loses_large_packets() const { return inventories_broken > 2; }
   bool answering() const { return reach == kReached && checks_missed == 0; }
   // Nobody can read its replicas, so they are made good as if it had failed. It keeps them all the same.
   bool out_of_reach() const { return checks_missed == kMaxChecksMissed; }

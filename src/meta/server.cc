@@ -105,6 +105,12 @@ void Server::Close(uint64_t peer, const std::string& why) {
     spdlog::warn("lost the node {}: {}", node->address(), why);
     node_peers_.erase(node->id);
     membership_->set_nodes_up(node_peers_.size());
+    bool listing = false;
+    shards_->ForEach([&](Shard& shard) {
+      const Attachment::State state = shard.tenure().attachments().StateOf(node->id);
+      listing |= state != Attachment::kDetached && state != Attachment::kSynced;
+    });
+    node->inventories_broken += listing ? 1 : 0;
     shards_->NodeDown(node->id);
     quotas_->StopCounting(node->id);
     roster_.Disconnected(*node);
@@ -510,6 +516,8 @@ void Server::SendHeartbeat(uint64_t peer) {
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   if (message.has_response()) roster_.Answered(node, message.id(), *message.mutable_response());
+  if (message.id() == 0 && message.response().has_item())
+    shards_->standby().TakeReport(node.id, message.response().item());
   for (const wire::ShardReport& report : message.shard_reports().reports()) shards_->TakeReport(node, report);
   if (message.has_vote()) shards_->polls().TakeVote(node.id, message.vote());
   if (message.has_inventory()) shards_->TakeInventory(node.id, message.inventory());

@@ -50,6 +50,7 @@ class ShardSet {
   bool AllOpen() const;                          // And their owner confirmed.
   bool Names(const std::string& address) const;  // As in Views.
   bool mirrors_caught_up() const { return services_.standby.caught_up(); }
+  Standby& standby() { return services_.standby; }
   Feed& feed() { return services_.feed; }
   Polls& polls() { return services_.polls; }
   bool logs_stalled() const { return membership_.confirmed() && services_.writer.stalled(); }

@@ -397,11 +397,23 @@ void Store::Withdraw(const Version& version, const std::weak_ptr<StoredObject>& 
   if (replica != nullptr && replica->stage < Stage::kPrepared) Unlist(*replica);
 }
 
+void Store::Unprepare(const std::string& key, const Version& version) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = index_.Find(version);
+  if (replica != nullptr && replica->key() == key && replica->stage == Stage::kPrepared)
+    replica->stage = Stage::kSealed;
+}
+
+bool Store::WentUnprepared(const Version& version) {
+  std::lock_guard lock(mutex_);
+  return failures_.WasDroppedAt(Stage::kSealed, version);
+}
+
 bool Store::WithdrawSealed(const Version& version) {
   Pin withdrawn;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   Replica* replica = index_.Find(version);
-  if (replica == nullptr) return failures_.WasDroppedWhilePrepared(version);
+  if (replica == nullptr) return failures_.WasDroppedAt(Stage::kPrepared, version);
   if (replica->stage != Stage::kSealed) return false;
   withdrawn = Unlist(*replica);
   return true;

@@ -234,6 +234,9 @@ class Store {
                 const std::weak_ptr<StoredObject>& object);  // Unless prepared or published.
   // True also if its owner has lately dropped it while it was only prepared.
   bool WithdrawSealed(const Version& version);
+  // Its put has been aborted, so the replica counts as if it had never been prepared.
+  void Unprepare(const std::string& key, const Version& version);
+  bool WentUnprepared(const Version& version);  // Of late.
   void ReportDamage(const Version& version);
   void Clear();
 

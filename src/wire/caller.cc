@@ -7,12 +7,16 @@ namespace {
 
 // TCP backs off for longer and longer while a path is cut, so a new connection notices a heal sooner.
 constexpr Duration kRedialAfter = 1500ms;
+constexpr Duration kIdleFrom = 100ms;
 
 }  // namespace
 
 void Caller::Open() {
   const uint64_t token = token_.Changes();
-  if (channel_ && token != token_of_channel_) {
+  // One that was open before the silence began may have died while it was idle, as when its server rebooted.
+  const bool doubtful = channel_ && !retired_ && timed_out_ && silent_since_ != kNever &&
+                        channel_->last_heard() + kIdleFrom < silent_since_;
+  if (doubtful || (channel_ && token != token_of_channel_)) {
     retired_ = std::move(channel_);
     last_retired_id_ = last_id_;
   }

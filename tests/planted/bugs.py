@@ -671,8 +671,8 @@ BUGS = [
     Bug(
         "the log: a prepared replica is committed without a tombstone",
         "src/meta/index/node_reports.cc",
-        "if (prepared && !(same && took_effect)",
-        "if (false && !(same && took_effect)",
+        "if (provisional && (!logged ||",
+        "if (provisional && (false ||",
     ),
     Bug(
         "the log: an entry counts before any node has its mark",
@@ -922,6 +922,24 @@ BUGS = [
         "",
     ),
     Bug(
+        "expiry: a commit that a later owner finishes keeps its first date",
+        "src/meta/index/puts_in_doubt.cc",
+        "if (!undated->second.date_heard) StartTtl",
+        "if (false) StartTtl",
+    ),
+    Bug(
+        "expiry: a node serves by the latest time that its owner's clock may have",
+        "src/node/control/expiries.cc",
+        "kServedLateFor = 1700ms",
+        "kServedLateFor = 1h",
+    ),
+    Bug(
+        "a clear does not count what an interrupted owner removed",
+        "src/client/operations/namespace_operations.cc",
+        "removed = shard.found;",
+        "removed += 0;",
+    ),
+    Bug(
         "expiry: a ttl begins before the commit",
         "src/meta/index/puts.cc",
         "StartTtl(*entry, put->ttl_ms);",
@@ -960,14 +978,14 @@ BUGS = [
     Bug(
         "clear: no tombstone before the pass",
         "src/meta/index/clears.cc",
-        "tenure.tombstones().Add(job.prefix, before, /*of_put=*/false, [] {});",
+        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, [] {});",
         "",
     ),
     Bug(
         "clear: no tombstone after the pass",
         "src/meta/index/clears.cc",
-        "catalog_.tenure().tombstones().Add( job.prefix, job.before, /*of_put=*/false,",
-        "catalog_.tenure().log().WhenCounted(",
+        "catalog_.tenure().tombstones().Add( job.prefix, job.before, /*of_put=*/false, lifetime_",
+        "catalog_.tenure().log().WhenCounted(lifetime_",
     ),
     Bug(
         "clear: it does not wait for a node that may hold any key",

@@ -94,13 +94,26 @@ void Resolver::StartRound(Entry& entry) {
     return RetryLater(entry, "no meta server owns its shard yet");
   }
   Ask(entry, *owner);
-  // An owner that is already known to be silent gets no head start.
-  Time hedge_at = std::min(search.asked, owner->silent_since()) + batcher_.HedgeDelay();
-  search.timer->Set(hedge_at, [this, &entry] {
-    AskStandby(entry);
-    if (!entry.second.fail_fast) return;
-    entry.second.timer->Set(loop_.Now() + batcher_.HedgeDelay(),
-                            [this, &entry] { GiveUpIfAllSilent(entry); });
+  // An owner that is already known to be silent gets no head start. But one that is asked through another
+  // server does, or a standby that is behind would always answer first.
+  const bool forwarded = !search.fail_fast && router_.Avoids(*owner);
+  const Time hedge_at =
+      std::min(search.asked, forwarded ? kNever : owner->silent_since()) + batcher_.HedgeDelay();
+  search.timer->Set(hedge_at, [this, &entry, alone = standby == nullptr] { Hedge(entry, alone); });
+}
+
+// If the map has the owner `alone`, another server may have joined since.
+void Resolver::Hedge(Entry& entry, bool alone) {
+  Search& search = entry.second;
+  if (alone) {
+    const Router::Route route = router_.RouteFor(entry.first);
+    if (route.owner != search.owner || route.standby != nullptr) return StartRound(entry);
+    router_.AskOutsiders();
+  }
+  AskStandby(entry);
+  if (!search.fail_fast && !alone) return;
+  search.timer->Set(loop_.Now() + batcher_.HedgeDelay(), [this, &entry] {
+    entry.second.fail_fast ? GiveUpIfAllSilent(entry) : Hedge(entry, /*alone=*/true);
   });
 }
 
@@ -158,8 +171,8 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
   search.no_ledger |= answer.answer() == wire::NO_LEDGER;
   // The standby is asked only once the owner is overdue, and all that an owner could add is "miss".
   const bool probably_absent = search.fail_fast && answer.absent_from_mirror() && search.standby == nullptr;
-  // A standby that has just joined has no mirror yet.
-  if (&server != search.owner && !server.timed_out() && !answer.absent_from_mirror())
+  // A standby that is new has no mirror yet, or an old one.
+  if (&server != search.owner && !server.timed_out() && !probably_absent)
     search.standby = std::exchange(search.former_standby, nullptr);
   AskStandby(entry);
   if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.

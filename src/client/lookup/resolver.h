@@ -80,6 +80,7 @@ class Resolver {
   void RenewGathered();
   void StartRound(Entry& entry);
   void Ask(Entry& entry, wire::Caller& server);
+  void Hedge(Entry& entry, bool alone);
   void AskStandby(Entry& entry);
   void GiveUpIfAllSilent(Entry& entry);
   void Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer);

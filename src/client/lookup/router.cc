@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+#include <set>
+
 #include "base/ids.h"
 #include "base/limits.h"
 #include "io/endpoint.h"
@@ -33,6 +36,11 @@ bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
   return std::ranges::find_first_of(one.ledger(), other.ledger()) != one.ledger().end();
 }
 
+bool CanBeForwarded(const wire::Message& call) {
+  return call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() || call.has_list() ||
+         call.has_clear_shard() || call.has_quota_call() || call.has_touch();
+}
+
 }  // namespace
 
 Router::Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds)
@@ -60,31 +68,44 @@ wire::Caller& Router::CallerFor(const std::string& address) {
   return *caller;
 }
 
-wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
-  const Time now = loop_.Now();
-  const bool unreachable = server.silent_since() < now - kForwardAfter && !server.denied();
-  if (!unreachable ||
-      !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() || call.has_list() ||
-        call.has_clear_shard() || call.has_quota_call() || call.has_touch()))
-    return server;
-  uint64_t target = 0;
+bool Router::Avoids(const wire::Caller& server) const {
+  return server.denied() || server.silent_since() < loop_.Now() - kForwardAfter;
+}
+
+std::vector<wire::Caller*> Router::WaysRound(const wire::Caller& server) {
   std::vector<wire::Caller*> others;
   for (const wire::Member& member : map_.members()) {
     wire::Caller& caller = CallerFor(member.address());
-    if (&caller == &server) target = member.id();
-    if (caller.silent_since() > now - kCallTimeout) others.push_back(&caller);
+    if (&caller != &server && !caller.denied() && caller.silent_since() > loop_.Now() - kCallTimeout)
+      others.push_back(&caller);
   }
-  if (target == 0 || others.empty()) return server;
-  if (probing_.insert(&server).second)
-    FetchMap(server, kCallTimeout, [this, &server](bool) { probing_.erase(&server); });
-  call.set_forward_to(target);
+  return others;
+}
+
+wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
+  if (!Avoids(server) || !CanBeForwarded(call)) return server;
+  const auto members = std::views::reverse(map_.members());
+  const auto target = std::ranges::find(members, server.address(), &wire::Member::address);
+  const std::vector<wire::Caller*> others = WaysRound(server);
+  if (target == members.end() || others.empty()) return server;
+  if (Time& next = next_probe_.try_emplace(&server, kLongAgo).first->second; loop_.Now() >= next) {
+    next = loop_.Now() + kCallTimeout;
+    FetchMap(server, kCallTimeout, [](bool) {});
+  }
+  call.set_forward_to(target->id());
   return *others[loop_.Random() % others.size()];
 }
 
 void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done) {
   call.set_for_pool(map_.pool_id());
   wire::Caller& server = WayTo(addressee, call);
-  server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
+  const bool may_go_round = &server == &addressee && CanBeForwarded(call);
+  server.Call(call, timeout, [this, &server, may_go_round, done = std::move(done)](wire::Message* answer) {
+    // The fault may lie with this one server's certificate or secrets.
+    if (answer == nullptr && may_go_round && server.denied() && !WaysRound(server).empty()) {
+      wire::Message retry = wire::ResponseMessage(wire::RETRY, server.last_error());
+      return done(&retry);
+    }
     if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
       // A later map is fetched at once, since calls may be going to a server that has handed their shard
       // over.
@@ -145,14 +166,18 @@ void Router::AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Lis
     return done(wire::ResponseMessage(wire::UNAVAILABLE, TwoPoolsMessage()).response(), true);
   wire::Caller* server = RouteFor(key_hash).owner;
   if (server == nullptr) return Unheard("no meta server is known to own the key", done);
+  // A denial would say that it had no effect.
+  const bool forwards_change =
+      (call.has_commit() || call.remove().has_version()) && Avoids(*server) && !WaysRound(*server).empty();
   CallAboutKey(
       key_hash, *server, call,
-      [this, key_hash, server, done = std::move(done), listed = std::move(listed)](wire::Message* answer) {
+      [this, key_hash, server, forwards_change, done = std::move(done),
+       listed = std::move(listed)](wire::Message* answer) {
         if (answer == nullptr) {
           const std::string& error = server->last_error();
           std::string reason = "the meta server " + server->address() + ": " +
                                (error.empty() ? "it may no longer own the key" : error);
-          if (!server->denied()) return Unheard(reason, done);
+          if (!server->denied() || forwards_change) return Unheard(reason, done);
           Refresh();  // One whose certificate has expired hands its shards over.
           return done(wire::ResponseMessage(wire::DENIED, reason).response(), true);
         }
@@ -249,6 +274,15 @@ void Router::Refresh() {
     if (server->silent_since() == kNever) break;
   }
   FetchMap(*server, kCallTimeout, [](bool) {});
+}
+
+void Router::AskOutsiders() {
+  if (loop_.Now() < outsiders_asked_ + kRenewalInterval) return;
+  outsiders_asked_ = loop_.Now();
+  std::set<std::string> outsiders(seeds_.begin(), seeds_.end());
+  outsiders.insert(former_members_.begin(), former_members_.end());
+  for (const wire::Member& member : map_.members()) outsiders.erase(member.address());
+  for (const std::string& address : outsiders) FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
 }
 
 void Router::Reach(Duration timeout, std::function<void(Status)> done) {

@@ -5,7 +5,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -34,8 +33,9 @@ class Router {
   std::string TwoPoolsMessage() const;
 
   // Caller::Call, which also notices when the server has a different map, and goes through another server if
-  // this one has long been out of reach.
+  // this one has long been out of reach, or its handshake fails.
   void Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done);
+  bool Avoids(const wire::Caller& server) const;  // Whether it would rather do that.
 
   // Calls the key's owner once. If no response comes, `done` is given one that says RETRY and is not `heard`.
   using Answered = std::function<void(wire::Response, bool heard)>;
@@ -57,6 +57,8 @@ class Router {
 
   // Fetches the map soon, from the next server in turn. Cheap to call often.
   void Refresh();
+  // The same from the servers that it knows and that the map lacks, since they may have joined.
+  void AskOutsiders();
 
   // Fetches the map from whichever known server answers first. If that is not proven, or does not list
   // the rest, it waits a moment for them.
@@ -71,6 +73,7 @@ class Router {
   struct Commit;
 
   void Unheard(std::string reason, const Answered& done);
+  std::vector<wire::Caller*> WaysRound(const wire::Caller& server);
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
   void CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message& call, wire::Caller::Done done);
   void WatchOwner(const std::shared_ptr<Commit>& commit);
@@ -103,7 +106,8 @@ class Router {
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
   std::unique_ptr<io::Timer> in_touch_timer_;
-  std::set<const wire::Caller*> probing_;  // Whether they can be reached again.
+  std::map<const wire::Caller*, Time> next_probe_;  // Of whether they can be reached again.
+  Time outsiders_asked_ = kLongAgo;
   size_t next_server_ = 0;
   Time asked_all_ = kLongAgo;
   Time ledger_seen_ = kLongAgo;  // A server that was asked for its map then was confirmed.

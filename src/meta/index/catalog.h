@@ -60,8 +60,9 @@ class Catalog {
 
   uint64_t UnixMillis() const { return services_.loop.UnixTime() / 1ms; }
   // Its nodes drop it by themselves, but a silent one cannot say so.
-  bool HasExpired(const Entry& entry) const {
-    return entry.origin.expires_ms != 0 && UnixMillis() >= entry.origin.expires_ms;
+  bool HasExpired(const Entry& entry) const { return HasExpired(entry.origin); }
+  bool HasExpired(const Origin& origin) const {
+    return origin.expires_ms != 0 && UnixMillis() >= origin.expires_ms;
   }
   Standing StandingOf(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.

@@ -38,8 +38,8 @@ void Feed::Offer(uint32_t shard, std::shared_ptr<const Index> index, uint64_t te
     if (found == subscriber.shards.end()) continue;
     found->second.progress = std::min(found->second.progress, Progress::kCopied);
     found->second.waited_for = false;
-    AnswerBy(subscriber, loop_.Now());
   }
+  AnswerNow();  // A standby that asked for the shard too early then asks again.
 }
 
 void Feed::Withdraw(uint32_t shard) {
@@ -242,7 +242,13 @@ bool Feed::IsInTheWay(uint32_t shard) const {
 
 void Feed::WhenMirrored(uint32_t shard, io::Callback done) {
   Offered& offered = offered_.at(shard);
-  if (offered.standby == 0) return done();
+  if (offered.standby == 0) {
+    // One that is not waited for may still be asked by readers.
+    for (auto& [stream, subscriber] : subscribers_) {
+      if (subscriber.shards.contains(shard)) Hurry(subscriber);
+    }
+    return done();
+  }
   const bool keeps_up = KeepsUp(shard);
   if (!keeps_up) on_change_(shard);
   const auto standby = subscribers_.find(offered.standby);

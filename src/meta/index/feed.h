@@ -34,6 +34,7 @@ class Feed {
   // Between these two, WhenMirrored waits for that member, even if it fails. False unless it has the shard.
   bool WaitFor(uint32_t shard, uint64_t member);
   void StopWaiting(uint32_t shard);
+  bool Waits(uint32_t shard) const { return offered_.at(shard).standby != 0; }
   // Whether that standby has fallen behind, and either a change waits for it or it has begun another copy.
   // Until then its mirror lacks nothing.
   bool IsInTheWay(uint32_t shard) const;

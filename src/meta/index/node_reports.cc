@@ -38,7 +38,9 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   // While a put of this owner's is still preparing, its tombstone does not count yet.
   const bool logged =
       tombstones.Commits(item.key(), origin.stamp) && !(same && entry->phase == Entry::kPreparing);
-  if (prepared && !(same && took_effect) && !logged) return false;
+  const bool provisional = prepared && !(same && took_effect);
+  // If it has expired already, nobody could tell that it took effect, and its writer can start again.
+  if (provisional && (!logged || catalog_.HasExpired(origin))) return false;
 
   if (!same) {
     // Two versions that both took effect can meet only after a ledger has forgotten one.
@@ -59,17 +61,19 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   }
   ReplicaSets::TakeReport(*entry, {item.replica_set().begin(), item.replica_set().end()});
   if (!same) RecallFailures(*entry);
-  if (prepared) {
-    puts_.CommitFurther(*entry, node, [](bool) {});
-    return true;
-  }
-  catalog_.Set(*entry, node, Copy::kHeld);
-  entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  if (!prepared) puts_.NotePublished(*entry, node);
+  const bool unfinished = prepared || origin.expires_ms < entry->origin.expires_ms;
+  unfinished ? puts_.FinishCommit(*entry, node, provisional) : CountAsHeld(*entry, node, item);
+  return true;
+}
+
+void NodeReports::CountAsHeld(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
+  catalog_.Set(entry, node, Copy::kHeld);
+  entry.CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
   // It must know that it has been replaced before its inventory ends, or it would count against a quota.
   const Incarnation holder = catalog_.services().roster[node].incarnation();
-  if (std::ranges::count(item.replica_set(), holder) > std::ranges::count(entry->replica_set, holder))
-    catalog_.Order(node, wire::Order::CONFIRM, *entry, {});
-  return true;
+  if (std::ranges::count(item.replica_set(), holder) > std::ranges::count(entry.replica_set, holder))
+    catalog_.Order(node, wire::Order::CONFIRM, entry, {});
 }
 
 bool NodeReports::IsListed(const Entry& entry, NodeId node) const {

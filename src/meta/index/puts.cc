@@ -165,7 +165,8 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
 
 void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond respond) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
-  if (!manifest || commit.holders().empty() || std::cmp_greater(commit.ttl_ms(), kMaxTtl / 1ms)) {
+  if (!manifest || (commit.holders().empty() && !commit.completes()) ||
+      std::cmp_greater(commit.ttl_ms(), kMaxTtl / 1ms)) {
     return respond(wire::ResponseMessage(wire::INVALID, "the commit is malformed"));
   }
   services_.begun_puts.Remove(commit.key());
@@ -210,10 +211,10 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
                                     commit.ttl_ms(), writer_host, std::move(respond)}));
 }
 
-void Puts::StartTtl(Entry& entry, uint64_t ttl_ms) {
+void Puts::StartTtl(Entry& entry, uint64_t ttl_ms, std::optional<uint64_t> from_ms) {
   if (ttl_ms == 0) return;
   // The clock is rounded down, and no object may go early.
-  entry.origin.expires_ms = catalog_.UnixMillis() + 1 + ttl_ms;
+  entry.origin.expires_ms = from_ms.value_or(catalog_.UnixMillis()) + 1 + ttl_ms;
   services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
 }
 
@@ -257,7 +258,9 @@ void Puts::Abort(const Put& put) {
   Entry* entry = catalog_.Find(put.key, put.serial);
   for (NodeId node : put.holders) {
     if (entry == nullptr) break;
-    if (services_.roster[node].up()) catalog_.Order(node, wire::Order::DROP, *entry, {});
+    wire::Order drop = Catalog::OrderFor(wire::Order::DROP, *entry);
+    drop.set_aborted(true);
+    if (services_.roster[node].up()) catalog_.Order(node, std::move(drop), {});
     catalog_.Set(*entry, node, Copy::kGone);
   }
   if (entry != nullptr) {
@@ -288,6 +291,7 @@ void Puts::CommitAll(const PutPtr& put) {
   });
   wire::Message order;
   *order.mutable_order() = Catalog::OrderFor(wire::Order::COMMIT, *entry);
+  order.mutable_order()->set_unmirrored(!services_.feed.Waits(catalog_.shard()));
   for (NodeId node : put->holders) {
     if (!catalog_.TakesPuts(node) || entry->CopyOn(node)->state != Copy::kOrdered) {
       count(false);

@@ -5,6 +5,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <set>
 
 #include "meta/index/catalog.h"
 #include "meta/index/retirements.h"
@@ -27,6 +29,11 @@ class Puts {
   // Commits another replica of a version that has taken effect, and counts it if that works.
   void CommitFurther(Entry& entry, NodeId node, std::function<void(bool committed)> done);
 
+  // For a replica that a node has reported, and that lacks the commit, or the expiry, of its version.
+  // `provisional` if this owner knows of no commit, and so has only the expiry that was prepared.
+  void FinishCommit(Entry& entry, NodeId node, bool provisional);
+  void NotePublished(const Entry& entry, NodeId node);  // The node has reported that.
+
  private:
   using NodeIds = absl::InlinedVector<NodeId, 4>;
   using Serials = absl::InlinedVector<uint32_t, 4>;
@@ -43,6 +50,14 @@ class Puts {
     Respond respond;
   };
   using PutPtr = std::shared_ptr<Put>;
+
+  // A put with a ttl, whose commit an earlier owner had left. Only its writer knows that it has not been
+  // acknowledged long ago, so its ttl starts again only if that comes back.
+  struct Undated {
+    uint64_t committed_ms = 0;
+    std::set<NodeId> holders = {};  // Those that this owner has committed.
+    bool date_heard = false;        // From a holder that the earlier owner had committed.
+  };
 
   // A function to be called `count` times, after which `done` is told whether all said true.
   class WhenAll {
@@ -67,7 +82,7 @@ class Puts {
   bool NodesAreAttaching() const;
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
   Serials AttachmentsOf(const NodeIds& holders) const;
-  void StartTtl(Entry& entry, uint64_t ttl_ms);
+  void StartTtl(Entry& entry, uint64_t ttl_ms, std::optional<uint64_t> from_ms = {});
   void Prepare(Entry& entry, const PutPtr& put);
   void Decide(const PutPtr& put, bool prepared);
   void CommitAll(const PutPtr& put);
@@ -79,6 +94,8 @@ class Puts {
   // See puts_in_doubt.cc.
   wire::Message PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host);
   void AddReplicas(const wire::Commit& commit, const Respond& respond);
+  std::optional<wire::Message> ObstacleToDating(const Entry& entry, const Undated& undated) const;
+  void Date(Entry& entry, uint64_t ttl_ms);
   bool IsComplete(Entry& entry);
   std::vector<NodeInfo*> Present(const Entry& entry) const;
   static bool HasPartIn(const Entry& entry, NodeId node);
@@ -87,7 +104,8 @@ class Puts {
   Retirements& retirements_;
   Reconciler& reconciler_;
   Services& services_;
-  std::deque<Version> aborted_;  // The latest.
+  std::deque<Version> aborted_;          // The latest.
+  std::map<uint64_t, Undated> undated_;  // By the entry's serial.
   Lifetime lifetime_;
 };
 

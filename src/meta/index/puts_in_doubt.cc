@@ -40,7 +40,53 @@ bool Puts::IsComplete(Entry& entry) {
   return false;
 }
 
+void Puts::FinishCommit(Entry& entry, NodeId node, bool provisional) {
+  if (provisional && entry.origin.expires_ms != 0)
+    undated_.try_emplace(entry.serial, Undated{catalog_.UnixMillis()});
+  if (const auto undated = undated_.find(entry.serial); undated != undated_.end())
+    undated->second.holders.insert(node);
+  CommitFurther(entry, node, [](bool) {});
+}
+
+void Puts::NotePublished(const Entry& entry, NodeId node) {
+  if (const auto undated = undated_.find(entry.serial); undated != undated_.end())
+    undated->second.date_heard |= !undated->second.holders.contains(node);
+}
+
+std::optional<wire::Message> Puts::ObstacleToDating(const Entry& entry, const Undated& undated) const {
+  // Otherwise a holder that is not heard may have served it for a while.
+  const bool known = undated.date_heard || undated.holders.size() >= entry.origin.replicas;
+  const auto committing = [&](const Copy& copy) {
+    return copy.state == Copy::kOrdered && undated.holders.contains(copy.node) &&
+           services_.roster[copy.node].up();
+  };
+  if (known ? std::ranges::any_of(entry.copies, committing)
+            : NodesAreAttaching() || catalog_.UnheardOf(&entry).awaited)
+    return wire::ResponseMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed");
+  if (known && !catalog_.HasExpired(entry)) return std::nullopt;
+  return wire::ResponseMessage(
+      wire::UNAVAILABLE, "servers failed during the put, so it may expire early: remove it and put it again");
+}
+
+void Puts::Date(Entry& entry, uint64_t ttl_ms) {
+  const auto undated = undated_.find(entry.serial);
+  if (undated == undated_.end() || ObstacleToDating(entry, undated->second)) return;
+  if (!undated->second.date_heard) StartTtl(entry, ttl_ms, undated->second.committed_ms);
+  undated_.erase(undated);
+  for (const NodeInfo* holder : catalog_.Holders(entry)) {
+    if (holder->up() && catalog_.IsListed(*entry.CopyOn(holder->id)))
+      CommitFurther(entry, holder->id, [](bool) {});
+  }
+}
+
 wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host) {
+  if (const auto undated = undated_.find(entry.serial); undated != undated_.end()) {
+    if (auto obstacle = ObstacleToDating(entry, undated->second)) return std::move(*obstacle);
+    // With no node to write to, the writer goes straight on to a commit, which has the ttl.
+    wire::Message no_targets = wire::ResponseMessage(wire::OK);
+    wire::SetVersion(no_targets.mutable_response()->mutable_version(), entry.version);
+    return no_targets;
+  }
   if (IsComplete(entry)) return Exists(entry.version, /*complete=*/true);
   // A holder that has yet to report needs no stand-in.
   const bool reporting =
@@ -54,13 +100,14 @@ wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const s
 
 void Puts::AddReplicas(const wire::Commit& commit, const Respond& respond) {
   const Version version = wire::VersionOf(commit.version());
-  const auto count = WhenAll(commit.holders_size(), [this, key = commit.key(), version, respond](bool) {
+  const auto count = WhenAll(commit.holders_size() + 1, [this, key = commit.key(), version, respond](bool) {
     // At once, before the next review can make a spare of one.
     Entry* entry = catalog_.Find(key, version);
     if (entry != nullptr && entry->phase == Entry::kLive) IsComplete(*entry);
     respond(wire::ResponseMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed"));
   });
   Entry* entry = catalog_.Find(commit.key(), version);
+  if (entry != nullptr && entry->phase == Entry::kLive) Date(*entry, commit.ttl_ms());
   const auto needed = [&](NodeInfo& node) {
     if (entry == nullptr || entry->phase != Entry::kLive) return false;
     std::vector<NodeInfo*> present = Present(*entry);
@@ -76,6 +123,7 @@ void Puts::AddReplicas(const wire::Commit& commit, const Respond& respond) {
     }
     CommitFurther(*entry, node->id, count);
   }
+  count(true);
 }
 
 }  // namespace rangewell::meta

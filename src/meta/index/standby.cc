@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Duration kSyncTimeout = 2s;
 constexpr Duration kRetryAfter = 100ms;
+constexpr size_t kMaxReported = size_t{1} << 20;  // In all the pool's shards.
 
 }  // namespace
 
@@ -25,8 +27,11 @@ void Standby::FollowMap() {
   for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
     const wire::Member* owner = wire::OwnerOf(map, shard);
     const wire::Member* standby = wire::StandbyOf(map, shard);
-    const uint64_t followed =
-        owner != nullptr && standby != nullptr && standby->id() == member_ ? owner->id() : 0;
+    // By its address, since after a restart this server joins only once its earlier run has been expelled.
+    const bool stands_by = owner != nullptr && standby != nullptr &&
+                           standby->address() == membership_.address() &&
+                           owner->address() != membership_.address();
+    const uint64_t followed = stands_by ? owner->id() : 0;
     if (followed != 0) owners.insert(followed);
     Mirror& mirror = mirrors_[shard];
     if (std::exchange(mirror.owner, followed) == followed) continue;
@@ -45,15 +50,17 @@ void Standby::FollowMap() {
   if (!tidy_timer_->pending()) Tidy();
 }
 
-// Another server has long been there to answer instead.
+// Other servers have long been there to answer instead.
 bool Standby::IsOutOfDate(uint32_t shard) const {
   const Time now = loop_.Now();
-  return now - kLease >= std::max(mirrors_[shard].fed_at, membership_.confirmed_since()) &&
+  return mirrors_[shard].owner == 0 &&
+         now - kLease >= std::max(mirrors_[shard].fed_at, membership_.confirmed_since()) &&
          membership_.map().shards(static_cast<int>(shard)).owner() != membership_.id();
 }
 
 void Standby::Keep(uint32_t shard, std::shared_ptr<Index> index) {
   Replace(mirrors_[shard].index, std::move(index));
+  Replace(mirrors_[shard].reported, nullptr);
   mirrors_[shard].fed_at = loop_.Now();
   mirrors_[shard].following = false;
 }
@@ -69,7 +76,9 @@ void Standby::Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next
 // Freeing a large index takes a while, so only one goes in each turn of the loop.
 void Standby::Tidy() {
   for (uint32_t shard = 0; discarded_.empty() && shard < mirrors_.size(); ++shard) {
-    if (mirrors_[shard].owner == 0 && IsOutOfDate(shard)) Replace(mirrors_[shard].index, nullptr);
+    if (!IsOutOfDate(shard)) continue;
+    Replace(mirrors_[shard].index, nullptr);
+    Replace(mirrors_[shard].reported, nullptr);
   }
   tidy_timer_->Set(loop_.Now() + (discarded_.empty() ? kLease : 0s), [this] { Tidy(); });
   if (!discarded_.empty()) discarded_.pop_front();
@@ -129,11 +138,14 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
     if (!followed(change.shard())) continue;
     Mirror& mirror = mirrors_[change.shard()];
     if (!Apply(link, change, mirror.incoming ? *mirror.incoming : *mirror.index)) return false;
+    if (Entry* superseded = mirror.reported ? mirror.reported->Find(change.key()) : nullptr)
+      mirror.reported->Erase(*superseded);
   }
   for (int i = 0; i < changes.whole_size(); ++i) {
     if (!followed(changes.whole(i))) continue;
     Mirror& mirror = mirrors_[changes.whole(i)];
     if (mirror.incoming) Replace(mirror.index, std::exchange(mirror.incoming, nullptr));
+    Replace(mirror.reported, nullptr);
     mirror.index->terms = {changes.terms(i)};
   }
   const Time now = loop_.Now();
@@ -174,10 +186,31 @@ bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index
 }
 
 bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const {
-  if (shard >= mirrors_.size() || !mirrors_[shard].index || IsOutOfDate(shard)) return false;
-  if (mirrors_[shard].index->Suggest(key, roster_, placement)) return true;
-  placement.set_absent_from_mirror(true);
+  if (shard >= mirrors_.size() || IsOutOfDate(shard)) return false;
+  const Mirror& mirror = mirrors_[shard];
+  for (const Index* index : {mirror.reported.get(), mirror.incoming.get(), mirror.index.get()}) {
+    if (index != nullptr && index->Suggest(key, roster_, placement)) return true;
+  }
+  placement.set_absent_from_mirror(mirror.index != nullptr);
   return false;
+}
+
+void Standby::TakeReport(NodeId holder, const wire::Inventory::Item& item) {
+  if (mirrors_.empty()) return;
+  Mirror& mirror = mirrors_[ShardOf(StableHash(item.key()), mirrors_.size())];
+  const Version version = wire::VersionOf(item.version());
+  const auto has_it = [&](const std::shared_ptr<Index>& index) {
+    const Entry* entry = index ? index->Find(item.key()) : nullptr;
+    return entry != nullptr && entry->version == version;
+  };
+  if (mirror.owner == 0 || has_it(mirror.incoming) || has_it(mirror.index)) return;
+  if (!mirror.reported) mirror.reported = std::make_shared<Index>();
+  Entry* entry = mirror.reported->Find(item.key());
+  if (entry == nullptr && mirror.reported->size() >= kMaxReported / mirrors_.size()) return;
+  if (entry == nullptr) entry = &mirror.reported->Add(item.key());
+  if (std::exchange(entry->version, version) != version) entry->copies.clear();
+  entry->digest = item.digest();
+  entry->AddCopyOn(holder).state = Copy::kHeld;
 }
 
 }  // namespace rangewell::meta

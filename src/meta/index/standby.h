@@ -35,6 +35,8 @@ class Standby {
   // An index may be behind, so this never says "miss". If it is false, `placement` keeps its answer, and may
   // gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
+  // A node has committed a replica, and the shard's owner may be unable to say so.
+  void TakeReport(NodeId holder, const wire::Inventory::Item& item);
 
  private:
   struct Mirror {
@@ -42,6 +44,7 @@ class Standby {
     bool following = false;  // It has had every change since a copy began.
     std::shared_ptr<Index> index;
     std::shared_ptr<Index> incoming;  // A fresh copy, which replaces `index` when it is whole.
+    std::shared_ptr<Index> reported;  // What only nodes have told of. It is for lookups alone.
     Time fed_at = kLongAgo;
   };
   struct Link {

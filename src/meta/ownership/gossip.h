@@ -26,10 +26,27 @@ class Gossip {
       *renewal.mutable_heard() = heard_;
   }
 
-  // Whether that renewal's server hears every node that this one did at its own last, and some other.
-  bool HearsMore(const wire::MemberRenewal& renewal) const {
-    return renewal.heard().nodes_size() > heard_.nodes_size() &&
-           std::ranges::includes(renewal.heard().nodes(), heard_.nodes());
+  // For how long another server has heard nodes that this one does not, and has missed none that it hears.
+  class Lead {
+   public:
+    Duration length() const { return length_; }
+
+   private:
+    friend Gossip;
+    Duration length_{};
+    Duration missing_for_{};
+  };
+
+  // `before`, as it is `elapsed` later, by that server's renewal and this one's last.
+  Lead Follow(const Lead& before, Duration elapsed, const wire::MemberRenewal& renewal) const {
+    // A node that starts or stops is heard by one server a moment longer than by another.
+    constexpr Duration kMoment = kLongestRedialPause + kHeartbeatInterval;
+    const auto& theirs = renewal.heard().nodes();
+    Lead lead;
+    if (std::ranges::includes(heard_.nodes(), theirs)) return lead;
+    if (!std::ranges::includes(theirs, heard_.nodes())) lead.missing_for_ = before.missing_for_ + elapsed;
+    if (lead.missing_for_ < kMoment) lead.length_ = before.length_ + (lead.missing_for_ > 0s ? 0s : elapsed);
+    return lead;
   }
 
   // The other members' renewals, as a poll has just found them.

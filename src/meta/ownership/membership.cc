@@ -304,7 +304,7 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
     const bool steadier = !watch->second.unsteady && !Steady();
     // An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
     const bool better_informed =
-        watch->second.hearing_more_for >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
+        watch->second.lead.length() >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
     return better_informed || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
   });
 }
@@ -375,14 +375,14 @@ void Membership::WatchRenewals(const ledger::Page& page) {
         page.cells, [key = keys::Renewal(member.id())](const ledger::Cell& c) { return c.key == key; });
     if (cell == page.cells.end()) continue;  // It joined after this page was read.
     Watch& watch = watches[member.id()] = {*cell->value};
-    bool hears_more = false;
+    const auto found = watches_.find(member.id());
     if (wire::MemberRenewal renewal; renewal.ParseFromString(watch.renewal)) {
-      hears_more = member.id() != id_ && gossip_.HearsMore(renewal);
+      if (member.id() != id_ && found != watches_.end())
+        watch.lead = gossip_.Follow(found->second.lead, watched, renewal);
       watch.nodes = renewal.nodes();
       watch.unsteady = renewal.unsteady();
       if (member.id() != id_) others.push_back(std::move(renewal));
     }
-    const auto found = watches_.find(member.id());
     if (found == watches_.end()) continue;
     const Watch& before = found->second;
     watch.watched_for = before.watched_for + watched;
@@ -392,7 +392,6 @@ void Membership::WatchRenewals(const ledger::Page& page) {
     if (watch.unchanged_for >= kGap &&
         now - watch.unchanged_for < watch.gap_ended + Steadiness::kShortestCalm)
       Fence(member.id(), watch);
-    if (hears_more) watch.hearing_more_for = before.hearing_more_for + watched;
     if (watch.nodes > 0) continue;
     watch.without_nodes_for = before.without_nodes_for + watched;
     if (watch.without_nodes_for < kTakeoverWait) watch.nodes = before.nodes;

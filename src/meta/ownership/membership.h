@@ -107,7 +107,7 @@ class Membership {
     Duration unchanged_for{};
     Duration watched_for{};
     Duration without_nodes_for{};
-    Duration hearing_more_for{};  // Than this server does.
+    Gossip::Lead lead = {};
     Time gap_ended = kLongAgo;
     // By its renewals. A moment with none, as after a stall of the ledger, does not count.
     uint32_t nodes = 0;

@@ -30,6 +30,12 @@ constexpr int kRestPerRoundTrip = 3;
 constexpr Duration kFreshHeartbeat = 5s;
 static_assert(kFreshHeartbeat + kConfirmedFor < kLease);
 
+wire::Message Padding() {
+  wire::Message padding = wire::ResponseMessage(wire::OK);
+  padding.mutable_response()->mutable_manifest()->resize(16 * kKiB);  // More than a jumbo frame.
+  return padding;
+}
+
 void SetRoom(wire::Room* message, const Room& room) {
   message->set_free(room.free);
   message->set_with_spares(room.with_spares);
@@ -607,12 +613,14 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
   auto answer = [this, &link, id](bool done) {
     Answer(link, id, wire::ResponseMessage(done ? wire::OK : wire::MISS));
   };
+  if (order.kind() == wire::Order::SEND_PADDING) return Answer(link, id, Padding());
   if (LinkFor(order.key()) != &link) return Answer(link, id, wire::ResponseMessage(wire::RETRY));
   Version version = wire::VersionOf(order.version());
   const ReplicaSet replica_set(order.replica_set().begin(), order.replica_set().end());
   const Origin origin = wire::OriginOf(order.origin());
   switch (order.kind()) {
     case wire::Order::DROP:
+      if (order.aborted()) store_.Unprepare(order.key(), version);
       Drop(order.key(), version);
       return answer(true);
     case wire::Order::PREPARE:
@@ -621,7 +629,9 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       return answer(true);
     case wire::Order::COMMIT:
       prepared_.erase({ShardOfKey(order.key()), version});
-      return answer(store_.Publish(order.key(), version, order.digest(), replica_set, origin));
+      if (!store_.Publish(order.key(), version, order.digest(), replica_set, origin)) return answer(false);
+      if (order.unmirrored()) TellOtherServers(link, order.key(), version);
+      return answer(true);
     case wire::Order::CONFIRM:
       return answer(store_.Confirm(order.key(), version, order.digest(), replica_set));
     case wire::Order::SPARE:
@@ -663,8 +673,20 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
   }
 }
 
+// Readers that cannot reach the owner ask its standby.
+void OwnerLinks::TellOtherServers(const Link& owner, const std::string& key, const Version& version) {
+  for (auto& [address, link] : links_) {
+    if (&link != &owner && link.answered && link.heartbeat.clock_ns() != 0 &&
+        link.heartbeat.pool_id() == allegiance_.pool_id())
+      Respond(link, 0, AnswerSendItem(store_, key, version, loop_.Now()));
+  }
+}
+
 void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message response) {
-  if (id == 0) return;
+  if (id != 0) Respond(link, id, std::move(response));
+}
+
+void OwnerLinks::Respond(Link& link, uint64_t id, wire::Message response) {
   response.set_id(id);
   const StoreStats stats = store_.stats();
   response.mutable_response()->set_node_used(stats.used);

@@ -98,6 +98,8 @@ class OwnerLinks {
   void DropEverything();
   void MoveIfOnlyStrangersAnswer();
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
+  void TellOtherServers(const Link& owner, const std::string& key, const Version& version);
+  void Respond(Link& link, uint64_t id, wire::Message response);
   void Answer(Link& link, uint64_t id, wire::Message response);
   uint32_t ShardOfKey(const std::string& key) const { return ShardOf(StableHash(key), shards_.size()); }
   Link* LinkFor(const std::string& key) const;

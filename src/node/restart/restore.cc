@@ -122,7 +122,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   }
   std::vector<Holding> failures;
   for (const kept::Failure& failure : header.failures())
-    failures.push_back(HoldingOf(failure, Stage::kSealed));
+    failures.push_back(HoldingOf(failure, Stage::kPublished));  // For all that is known.
   store.AdoptFailures(std::move(failures));
   return Restored{std::move(*header.mutable_control()), header.replicas(),
                   header.replicas() - std::min<uint64_t>(header.replicas(), replicas.size())};

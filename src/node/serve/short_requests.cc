@@ -73,7 +73,11 @@ wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question) {
 }
 
 wire::Message AnswerWithdraw(Store& store, const Version& version) {
-  return wire::ResponseMessage(store.WithdrawSealed(version) ? wire::OK : wire::MISS);
+  const bool withdrawn = store.WithdrawSealed(version);
+  const bool aborted = store.WentUnprepared(version);  // No holder commits unless all have prepared.
+  wire::Message answer = wire::ResponseMessage(withdrawn || aborted ? wire::OK : wire::MISS);
+  answer.mutable_response()->set_aborted(aborted);
+  return answer;
 }
 
 wire::Message AnswerRecheck(Store& store, Traffic& traffic, const wire::Recheck& recheck) {

@@ -21,9 +21,9 @@ void FailureLog::Forget(const Version& version) {
     std::erase_if(*failures, [&](const Holding& failure) { return failure.version == version; });
 }
 
-bool FailureLog::WasDroppedWhilePrepared(const Version& version) const {
+bool FailureLog::WasDroppedAt(Stage stage, const Version& version) const {
   const auto dropped = std::ranges::find(dropped_, version, &Holding::version);
-  return dropped != dropped_.end() && dropped->stage == Stage::kPrepared;
+  return dropped != dropped_.end() && dropped->stage == stage;
 }
 
 std::vector<Holding> FailureLog::List() const {

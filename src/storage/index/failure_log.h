@@ -18,7 +18,7 @@ class FailureLog {
 
   void Add(Holding failure, bool damaged);
   void Forget(const Version& version);  // It is here again.
-  bool WasDroppedWhilePrepared(const Version& version) const;
+  bool WasDroppedAt(Stage stage, const Version& version) const;
   std::vector<Holding> List() const;
 
  private:

@@ -67,6 +67,15 @@ def test_reads_get_round_a_meta_server_with_a_bad_certificate(start_pool) -> Non
         assert all(eventually(lambda key=key: pool.read(key), despite=TRANSIENT) == b"x" for key in keys)
 
 
+def test_changes_and_misses_get_round_a_meta_server_with_a_bad_certificate(start_pool) -> None:
+    with spoil_certificate(start_pool(tls=True), "meta:0") as pool:
+        for key in (f"k{i}" for i in range(40)):
+            assert pool.put(key, b"x", timeout=PATIENCE)
+            assert pool.remove(key, timeout=PATIENCE)
+            with pytest.raises(rangewell.Miss):
+                pool.read(key, timeout=PATIENCE)
+
+
 def test_puts_get_round_a_node_with_a_bad_certificate(start_pool) -> None:
     cluster = start_pool(tls=True, nodes=4, share_memory=False)
     with spoil_certificate(cluster, "node:0") as pool:

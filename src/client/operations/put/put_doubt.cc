@@ -21,9 +21,13 @@ void PutDoubt::Clear(transfer::ConnectionPool& connections, const std::string& k
   question.mutable_withdraw()->set_key(key);
   wire::SetVersion(question.mutable_withdraw()->mutable_version(), version_);
   const auto answered = [this, done](const wire::Response* response) {
-    if (response == nullptr || response->answer() != wire::OK)
-      return done({Code::kUnavailable, "a server failed during the put, and the key is empty: put it again"});
-    if (++withdrawn_ == holders_.size()) done({});
+    const bool withdrawn = response != nullptr && response->answer() == wire::OK;
+    proven_ |= withdrawn && ((written_once_ && response->aborted()) || ++withdrawn_ == holders_.size());
+    // The others are awaited all the same, or they would keep their replicas until the put's deadline.
+    if (++answered_ < holders_.size()) return;
+    done(proven_ ? Status()
+                 : Status(Code::kUnavailable,
+                          "a server failed during the put, and the key is empty: put it again"));
   };
   for (const auto& holder : holders_) {
     withdrawals_.push_back(std::make_unique<transfer::NodeRequest>(connections, holder->node(), question,

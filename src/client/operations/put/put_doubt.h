@@ -13,8 +13,9 @@ class PutDoubt {
  public:
   // The holders' connections are kept from other use. If one closed, its node would drop the replica, and
   // could then no longer show that it was never published.
-  PutDoubt(const Version& version, std::vector<std::unique_ptr<ReplicaUpload>> holders)
-      : version_(version), holders_(std::move(holders)) {}
+  // Unless each was `written_once`, an upload that was held up may have left one a second sealed replica.
+  PutDoubt(const Version& version, std::vector<std::unique_ptr<ReplicaUpload>> holders, bool written_once)
+      : version_(version), holders_(std::move(holders)), written_once_(written_once) {}
   ~PutDoubt();
 
   const Version& version() const { return version_; }
@@ -24,8 +25,8 @@ class PutDoubt {
   bool stored() const { return stored_; }
 
   // Asks every holder to withdraw its replica. `done` is given OK if all have shown that it was never
-  // published, and otherwise the error with which the put must end. It may destroy this, and may run inside
-  // the call.
+  // published there, or one that it was nowhere, and otherwise the error with which the put must end. It may
+  // destroy this, and may run inside the call.
   void Clear(transfer::ConnectionPool& connections, const std::string& key,
              const std::function<void(Status)>& done);
 
@@ -33,6 +34,9 @@ class PutDoubt {
   const Version version_;
   const std::vector<std::unique_ptr<ReplicaUpload>> holders_;
   std::vector<std::unique_ptr<transfer::NodeRequest>> withdrawals_;
+  const bool written_once_;
+  bool proven_ = false;
+  size_t answered_ = 0;
   size_t withdrawn_ = 0;
   bool stored_ = false;
 };

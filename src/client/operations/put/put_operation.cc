@@ -30,6 +30,7 @@ PutOperation::~PutOperation() {
 
 void PutOperation::Begin() {
   replicas_.clear();
+  uploads_begun_.clear();
   version_ = NewVersion(key_, {loop().Random(), loop().Random()});
   Place();
 }
@@ -156,6 +157,7 @@ void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
                                   .idle_timeout = retries_.idle_timeout(),
                                   .waits_for_credit = retries_.any_failed()};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
+  uploads_begun_.push_back(StableHash(node));
   auto replica = replicas_.emplace(replicas_.end());
   replica->incarnation = incarnation;
   request.on_overdue = [this, replica] {
@@ -252,7 +254,10 @@ void PutOperation::Exists(const wire::Response& response) {
 void PutOperation::BeginDoubt() {
   std::vector<std::unique_ptr<ReplicaUpload>> holders;
   for (Replica& replica : std::exchange(replicas_, {})) holders.push_back(std::move(replica.upload));
-  doubt_.emplace(version_, std::move(holders));
+  const bool written_once = std::ranges::all_of(holders, [&](const auto& holder) {
+    return std::ranges::count(uploads_begun_, StableHash(holder->node())) == 1;
+  });
+  doubt_.emplace(version_, std::move(holders), written_once);
 }
 
 void PutOperation::ClearDoubt() {

@@ -56,7 +56,8 @@ class PutOperation final : public ChangeOperation {
   PutOptions options_;
 
   Version version_;
-  size_t replica_count_ = 0;  // Known once the owner has chosen nodes.
+  size_t replica_count_ = 0;             // Known once the owner has chosen nodes.
+  std::vector<uint64_t> uploads_begun_;  // Of this version: the hashes of their nodes' addresses.
   std::list<Replica> replicas_;
   bool placing_ = false;
   std::unique_ptr<io::Timer> look_again_;

@@ -13,13 +13,19 @@ class ExpiryStart : public Story {
   }
 
   // The put needs a tombstone, for an earlier version on an absent node.
-  void PutThroughAStall(Duration ttl, Duration stall) {
+  Call& BeginPutThroughAStall(Duration ttl, Duration stall) {
     Begin();
     PutOnAbsentNode("k");
     sim->RunFor(10s);
     const Instant until = sim->now() + stall;
     sim->ledger().answer_delay = [this, until](Place) { return std::max<Duration>(until - sim->now(), 0s); };
-    EXPECT_TRUE(sim->Await(BeginPut(ttl)).yes);
+    return BeginPut(ttl);
+  }
+
+  void PutThroughAStall(Duration ttl, Duration stall) {
+    const Call& put = BeginPutThroughAStall(ttl, stall);
+    const Instant until = sim->now() + stall;
+    EXPECT_TRUE(sim->Await(put).yes);
     EXPECT_GE(sim->now(), until);
   }
 
@@ -41,11 +47,37 @@ TEST_P(ExpiryStart, AWaitForTheLedgerDoesNotCount) {
   ExpectLife(1s);
 }
 
-// A known issue: the read should succeed.
-TEST_P(ExpiryStart, ButItStillDoesIfTheShardChangesHandsMeanwhile) {
+TEST_P(ExpiryStart, NorIfTheShardChangesHandsMeanwhile) {
   PutThroughAStall(/*ttl=*/10s, /*stall=*/3s);
-  sim->RunFor(9s);
-  EXPECT_CODE(Read("k", 1), kMiss);
+  ExpectLife(Latest("k").from + 10s - sim->now());
+}
+
+TEST_P(ExpiryStart, NorIfThatTakesLongerThanTheTtl) {
+  PutThroughAStall(/*ttl=*/2s, /*stall=*/3s);
+  ExpectLife(2s);
+}
+
+TEST_P(ExpiryStart, AHolderThatTheNextOwnerCommitsGetsTheDateOfOneThatHadCommitted) {
+  const Call& put = BeginPutThroughAStall(/*ttl=*/20s, /*stall=*/1200ms);
+  UntilDecided("k");
+  const std::vector<Program*> holders = NodesWith("k", node::Stage::kPrepared);
+  Program& owner = Owner("k");
+  Until([&] { return NodesWith("k", node::Stage::kPrepared).size() == 1; });
+  Program* late = NodesWith("k", node::Stage::kPrepared)[0];
+  Cut(*late, owner);
+  sim->network().ResetConnections(owner.id(), 100);
+  Slow(holders[holders[0] == late ? 1 : 0]->id(), Standby("k").id(), 100ms);
+  sim->Kill(owner, /*lose_power=*/true);
+  EXPECT_TRUE(sim->Await(put).yes);
+  ExpectLife(Latest("k").from + 20s - sim->now());
+}
+
+// The holder that has died may have committed it, at any time.
+TEST_P(ExpiryStart, APutWhoseDateNobodyKnowsIsNotAcknowledged) {
+  const Call& put = BeginPutThroughAStall(/*ttl=*/60s, /*stall=*/3s);
+  UntilDecided("k");
+  Restart(*NodesWith("k", node::Stage::kPrepared)[0]);
+  EXPECT_CODE(sim->Await(put), kUnavailable);
 }
 
 TEST_P(ExpiryStart, NorDoesAWaitForAHolderToPrepare) {

@@ -112,14 +112,35 @@ TEST_P(Story, APutThatWasAbortedUnheardStartsAgain) {
   EXPECT_NE(Latest("k").version, aborted);
 }
 
-// A known issue. Only the owner that aborted it, or every holder, can say that it was never readable.
-TEST_P(Story, APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline) {
+TEST_P(Story, APutThatADeadOwnerAbortedUnheardStartsAgain) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 60s);
   Restart(UntilHalfPrepared("k"));
   Cut(Client(0), Owner("k"));
   Until([&] { return NodesWith("k", kPrepared).empty(); });
   sim->Kill(Owner("k"));
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+}
+
+TEST_P(Story, APutWhoseCommitNeverArrivedStartsAgainThoughAHolderHasDiedToo) {
+  Begin({.network = {.latency = 3ms}});
+  const Call& put = sim->Put(0, "k", 100, 60s);
+  Until([&] { return NodesWith("k", node::Stage::kSealed).size() == 2; });
+  sim->Kill(Owner("k"), /*lose_power=*/true);
+  sim->RunFor(100ms);
+  Restart(*NodesWith("k", node::Stage::kSealed).at(0));
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+}
+
+// A known issue. The holder that has died may have served it, and a remove may have ended it since.
+TEST_P(Story, APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo) {
+  Begin();
+  const Call& put = sim->Put(0, "k", 100, 60s);
+  UntilDecided("k");
+  Cut(Owner("k").id());
+  sim->network().ResetConnections(Owner("k").id(), 100);
+  sim->Kill(Owner("k"), /*lose_power=*/true);
+  Restart(*NodesWith("k", kPrepared).at(0));
   EXPECT_CODE(sim->Await(put), kUnavailable);
   EXPECT_LT(put.end - put.start, 30s);
   EXPECT_TRUE(Put("k").yes);

@@ -113,6 +113,30 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatTheNewOwnerHasNeverHeardOf) {
   ExpectSafeRemove();
 }
 
+// Under the same owner, after a warm takeover and after a cold one.
+TEST_P(Takeover, ARemoveSaysFalseOfASilentHoldersObjectOnlyIfAStatAndAListingLackItToo) {
+  for (const Duration silence : {0s, 8s, 30s}) {
+    Begin({.shards = 1});
+    for (const char* key : {"k", "twin"}) Put(key, /*replicas=*/1);
+    sim->RunFor(1s);
+    for (const char* key : {"k", "twin"}) sim->Pause(*Holders(key)[0]);
+    const bool cold = GetParam() % 3 == 2;
+    if (GetParam() % 3 == 1) KillOwner();
+    if (cold) RestartMetas();
+    sim->RunFor(silence);
+    const Call& remove = Remove("k");
+    EXPECT_CODE(remove, kOk);
+    EXPECT_EQ(remove.yes, !cold && silence < kLease);
+    if (!remove.yes) {
+      EXPECT_CODE(sim->Await(sim->Stat(1, "twin", 100ms)), kMiss);
+      const Call& list = sim->Await(sim->List(1, 100ms));
+      EXPECT_TRUE(list.ok() && list.listed.empty()) << list.ToString();
+    }
+    TearDown();
+    sim.reset();
+  }
+}
+
 TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew) {
   Begin({.metas = 1, .spare_metas = 2});
   Put("k", /*replicas=*/1);

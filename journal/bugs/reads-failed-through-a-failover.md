@@ -1,0 +1,25 @@
+# Reads with a healthy holder failed through a failover
+
+**Who found it.** The audit, written by a model, about once in each run. Nobody knew why.
+
+**How it was traced.** The simulator demands that a read succeed only in runs with a single fault. A new story, `EveryReadSucceeds`, gives one meta server after another nine kinds of trouble, and reads keys that its clients have never looked up. 37 of 323 seeds failed.
+
+| Cause | Fix |
+| --- | --- |
+| A standby asked for a shard just before its new owner had it, and that call was held for 250 ms. Puts went unmirrored meanwhile | An owner answers the held calls when it has a new shard |
+| While no standby is waited for, puts reached it up to 250 ms late, and went into a copy that lookups ignored | They are sent at once, and lookups use that copy too |
+| A server that had been cut off became the standby, with an old index. It said that the key was absent, so the previous standby was not asked | It is asked all the same |
+| The owner was cut off from its standby and the reader, but not from the writer | The holders tell the other servers of commits that are not mirrored |
+| After 10 s of such a cut, the standby no longer answered from its mirror | It does while it stands by. An owner that is asked through another server gets a head start, or the stale answer would always win |
+| A client's map had no standby, and it asked only the silent owner for another | It asks the servers that its map lacks |
+| A client's idle connection to the standby had died, and was replaced only after 1.5 s | It is replaced when its first call times out |
+| A server that had restarted mirrored nothing until its earlier run was expelled | It stands by as soon as the map names its address |
+
+A lease that ran out was a suspect, and was the cause in none of the runs that I read.
+
+**The cost.** While a shard has no named standby, each commit is one more message from each holder to each other meta server.
+
+## Still open
+
+An owner dies, and its standby stops or dies within the next 2 s. No running server has an index, even if the first is back, so lookups fail until a cold takeover ends. Letting the restarted server mirror early does not help, since no owner feeds it.
+It would have to copy from the standby, or take inventories without owning the shard. `ALookupStillFailsIfTheStandbyGoesBeforeItHasTakenOver` shows it, and for that reason the troubles of `EveryReadSucceeds` begin at least 3 s apart.
