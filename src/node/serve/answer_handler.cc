@@ -35,7 +35,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
       read.copy() || read.accept_expired() ? wire::OK : CheckLease(store, version, now);
   if (lease != wire::OK) return {IsOfAnotherNamespace(store, version, grant) ? wire::MISS : lease};
   const Store::Purpose purpose = PurposeOf(read, session_.worker().egress().reads());
-  if (read.long_read()) long_read_.emplace(version, read.read_id());
+  long_read_ = read.long_read();
   session_.stream().socket().MarkAsBackground(purpose == Store::kNoUse);
   auto [replica, on_disk] = store.Open(version, purpose, read.long_read() ? read.read_id() : 0);
   auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
@@ -79,10 +79,6 @@ void AnswerHandler::Refuse(wire::Answer answer) {
   answer_ = std::make_unique<ReadAnswer>(header);
   session_.Begin(this);
   Send();
-}
-
-void AnswerHandler::EndLongRead() {
-  if (long_read_) session_.worker().store().EndLongRead(long_read_->first, long_read_->second);
 }
 
 void AnswerHandler::Send() {

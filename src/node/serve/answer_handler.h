@@ -16,9 +16,6 @@ class AnswerHandler : public RequestHandler {
   explicit AnswerHandler(Session& session) : session_(session) {}
 
   void Refuse(wire::Answer answer);
-  // As the connection closes, since a reader that has given up or died sends no EndRead. One that goes on
-  // begins the read again with its next request.
-  void EndLongRead();
 
   void OnMessage(wire::Message& message) final;
   void OnForbiddenMessage(const wire::Request& request) final;
@@ -54,7 +51,7 @@ class AnswerHandler : public RequestHandler {
 
   Session& session_;
   std::unique_ptr<ReadAnswer> answer_;
-  std::optional<std::pair<Version, uint64_t>> long_read_;  // The last on this connection, and its id.
+  bool long_read_ = false;
   bool from_disk_ = false;
   Time began_ = kNever;
   Time deadline_ =

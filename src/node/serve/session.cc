@@ -192,7 +192,6 @@ void Session::Reset() {
 
 void Session::Close() {
   if (handler_ != nullptr) handler_->OnEnd(/*closing=*/true);
-  reads_.EndLongRead();
   worker_.Close(*this);
 }
 
