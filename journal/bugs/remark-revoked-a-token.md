@@ -10,3 +10,9 @@
 No rule can tell all such cases apart. A revocation that is stuck to a remark which ends in another sign, such as a row of dashes, is missed, as it was in `217af9ec`.
 
 **The test.** `test_a_revocation_holds_however_it_is_typed` has three such remarks, and failed before.
+
+## A second tester
+
+Another model found that `Revoke b` or `revoke=b`, appended to `revoke a` without a newline, made `a` valid again. The pattern now takes every spelling that a whole line may have, and no form of the word `unrevoke`. The same test has those, and failed before.
+
+**Still open.** `# do_not_revoke a` revokes `a`, since that is also how `revoke a` looks when it is appended to `# do_not_`. The token is then *denied* with the reason, so the operator learns of it.

@@ -63,7 +63,8 @@ Result<Keys> LoadRenewal(const KeySources& sources, const io::TlsContext::Ptr& o
   for (size_t check = 0; check < report.size() && !keys->tls->HasCertificateOf(*old); ++check) {
     // One that only some peers accept is better than one that has expired.
     const bool counts = check == io::kAsServer || !io::OwnCertificateHasExpired(*old);
-    if (counts && in_use.at(check).ok() && !report.at(check).ok()) return report.at(check);
+    if (counts && !report.at(check).ok() && report.at(check).message() != in_use.at(check).message())
+      return report.at(check);
   }
   in_use = report;
   return keys;

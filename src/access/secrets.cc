@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -72,10 +71,11 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
 
 void Secrets::AddRevocationsOf(std::string_view text) {
   // One that was appended to a file without a last newline is stuck to the line before. Both readings count.
-  static const std::regex stuck(R"(([\w.!?)])(revoke[ \t]))");
-  const std::string whole =
-      absl::StrReplaceAll(std::string(text), {{" unrevoke ", " "}, {"#unrevoke ", "#"}});
-  for (const std::string& line : LinesOf(whole + "\n" + std::regex_replace(whole, stuck, "$1\n$2"))) {
+  static const std::regex stuck(R"(([\w.!?)])(revoke[ \t,;:=]))", std::regex::icase);
+  static const std::regex negated(R"(\bunrevoke\b)", std::regex::icase);
+  const std::string whole = std::string(text);
+  for (const std::string& line :
+       LinesOf(whole + "\n" + std::regex_replace(std::regex_replace(whole, negated, ""), stuck, "$1\n$2"))) {
     if (const auto names = Revocations(Unwrapped(line))) revoked_.insert(names->begin(), names->end());
   }
 }

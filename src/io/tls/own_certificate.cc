@@ -64,14 +64,24 @@ CertificateReport CheckOwnCertificate(const TlsContext& context, const std::stri
 }
 
 bool OwnCertificateHasExpired(const TlsContext& context) {
-  const auto expired = [](const X509* each) {
-    return each && X509_cmp_current_time(X509_get0_notAfter(each)) < 0;
-  };
-  const STACK_OF(X509)* const chain = IntermediatesOf(context);
-  for (int i = 0; i < sk_X509_num(chain); ++i) {
-    if (expired(sk_X509_value(chain, i))) return true;
-  }
-  return expired(SSL_CTX_get0_certificate(context.native()));
+  X509* const own = SSL_CTX_get0_certificate(context.native());
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  if (own == nullptr || !check ||
+      X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context.native()), own,
+                          IntermediatesOf(context)) != 1)
+    return false;
+  bool expired = false;
+  X509_STORE_CTX_set_app_data(check.get(), &expired);
+  // It goes on past other faults, since peers may trust other authorities.
+  X509_STORE_CTX_set_verify_cb(check.get(), [](int /*sound*/, X509_STORE_CTX* at) {
+    *static_cast<bool*>(X509_STORE_CTX_get_app_data(at)) |=
+        X509_STORE_CTX_get_error(at) == X509_V_ERR_CERT_HAS_EXPIRED;
+    return 1;
+  });
+  X509_verify_cert(check.get());
+  ERR_clear_error();
+  return expired;
 }
 
 }  // namespace rangewell::io

@@ -22,7 +22,7 @@ using CertificateReport = std::array<Status, kCertificateChecks>;
 CertificateReport CheckOwnCertificate(const TlsContext& context, const std::string& host,
                                       bool shown_to_servers);
 
-// It, or an intermediate that is sent with it.
+// It, or any other in the chain that a peer with the same authorities builds.
 bool OwnCertificateHasExpired(const TlsContext& context);
 
 }  // namespace rangewell::io

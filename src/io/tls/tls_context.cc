@@ -80,13 +80,21 @@ Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
 }
 
 bool TlsContext::HasCertificateOf(const TlsContext& other) const {
-  const auto signature = [](const TlsContext& of) {
-    const ASN1_BIT_STRING* bits = nullptr;
-    if (const X509* own = SSL_CTX_get0_certificate(of.native())) X509_get0_signature(&bits, nullptr, own);
-    return bits;
+  const auto signatures = [](const TlsContext& of) {
+    std::string all;
+    const auto add = [&](const X509* certificate) {
+      const ASN1_BIT_STRING* bits = nullptr;
+      X509_get0_signature(&bits, nullptr, certificate);
+      all.append(reinterpret_cast<const char*>(ASN1_STRING_get0_data(bits)), ASN1_STRING_length(bits));
+    };
+    if (const X509* own = SSL_CTX_get0_certificate(of.native())) add(own);
+    STACK_OF(X509)* chain = nullptr;
+    SSL_CTX_get0_chain_certs(of.native(), static_cast<void*>(&chain));
+    for (int i = 0; i < sk_X509_num(chain); ++i) add(sk_X509_value(chain, i));
+    return all;
   };
-  const ASN1_BIT_STRING *ours = signature(*this), *theirs = signature(other);
-  return ours != nullptr && theirs != nullptr && ASN1_STRING_cmp(ours, theirs) == 0;
+  const std::string ours = signatures(*this);
+  return !ours.empty() && ours == signatures(other);
 }
 
 void ExpectHost(SSL* session, const std::string& host) {

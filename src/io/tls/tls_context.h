@@ -31,7 +31,7 @@ class TlsContext {
   // They go with the context, so none outlasts the authorities that it was checked against.
   const std::shared_ptr<SessionCache>& sessions() const { return sessions_; }
 
-  bool HasCertificateOf(const TlsContext& other) const;
+  bool HasCertificateOf(const TlsContext& other) const;  // With the same intermediates.
 
  private:
   TlsContext();

@@ -49,7 +49,7 @@ class Issuer:
         self._issue("root", "authority", by="")
         self._issue("intermediate", "authority")
         argv = cluster.processes[META]["argv"]
-        trusted = Path(argv[argv.index(f"{flag}-ca") + 1])
+        trusted = self._trusted = Path(argv[argv.index(f"{flag}-ca") + 1])
         replace(trusted, trusted.read_text(), self._text("root.pem"), self._text("intermediate.pem"))
         for name in "cert", "key":
             at = argv.index(f"{flag}-{name}") + 1
@@ -66,6 +66,24 @@ class Issuer:
         replace(self.folder / "cert", self._text("new.pem"), self._text("intermediate.pem") * chain)
         return before
 
+    def show(self, *names: str) -> int:
+        """The same for another chain with the same key."""
+        before = len(logs(self.cluster)[META])
+        replace(self.folder / "cert", *map(self._text, names))
+        return before
+
+    def trust_new_root(self, name: str, seconds: int) -> None:
+        self._issue(name, "authority", by="", seconds=seconds)
+        before = len(logs(self.cluster)[META])
+        replace(self._trusted, self._trusted.read_text(), self._text(f"{name}.pem"))
+        self.await_verdict(before)
+
+    def cross_sign_root(self) -> None:
+        """Makes cross.pem, which has expired, by an authority that nobody trusts."""
+        self._issue("former", "authority", by="")
+        self._openssl("req -new -key root.key -subj /CN=root -out request")
+        self._sign("cross", "authority", "-cert former.pem -keyfile former.key", seconds=-60, begin=-120)
+
     def await_verdict(self, since: int) -> str:
         def verdicts() -> list[str]:
             lines = logs(self.cluster)[META][since:].splitlines()
@@ -76,18 +94,28 @@ class Issuer:
     def _text(self, name: str) -> str:
         return (self.folder / name).read_text()
 
-    def _issue(
-        self, name: str, use: str, by: str = "root", curve: str = "P-256", seconds: int = 86400
-    ) -> None:
-        end = time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + seconds))
-        signer = f"-cert {by}.pem -keyfile {by}.key" if by else f"-selfsign -keyfile {name}.key"
-        for command in (
+    def _issue(self, name: str, use: str, by: str = "root", curve: str = "P-256", **dates: int) -> None:
+        self._openssl(
             f"req -newkey ec -pkeyopt ec_paramgen_curve:{curve} -nodes -keyout {name}.key -subj /CN={name} "
-            "-out request",
-            f"ca -batch -notext -in request {signer} -extensions {use} -enddate {end} -out {name}.pem",
-        ):
-            argv = ["openssl", *command.split(), "-config", "settings"]
-            subprocess.run(argv, cwd=self.folder, env=NATIVE_ENVIRONMENT, check=True, timeout=PATIENCE)
+            "-out request"
+        )
+        self._sign(
+            name,
+            use,
+            f"-cert {by}.pem -keyfile {by}.key" if by else f"-selfsign -keyfile {name}.key",
+            **dates,
+        )
+
+    def _sign(self, name: str, use: str, signer: str, seconds: int = 86400, begin: int = 0) -> None:
+        start, end = (
+            time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + at)) for at in (begin, seconds)
+        )
+        dates = f"-startdate {start} -enddate {end}"
+        self._openssl(f"ca -batch -notext -in request {signer} -extensions {use} {dates} -out {name}.pem")
+
+    def _openssl(self, command: str) -> None:
+        argv = ["openssl", *command.split(), "-config", "settings"]
+        subprocess.run(argv, cwd=self.folder, env=NATIVE_ENVIRONMENT, check=True, timeout=PATIENCE)
 
 
 @pytest.mark.parametrize(
@@ -102,6 +130,23 @@ def test_one_that_cannot_work_is_not_taken_up(
     cluster.connect().close()
     assert "are in use" in issuer.await_verdict(issuer.renew("server", by="intermediate", chain=True))
     cluster.connect().close()
+
+
+def test_nor_is_the_same_one_without_its_intermediate(start_pool: Callable[..., LocalPool]) -> None:
+    issuer = Issuer(start_pool(nodes=1, replicas=1, metas=1, tls=True))
+    assert "are in use" in issuer.await_verdict(issuer.renew(by="intermediate", chain=True))
+    assert "intermediates" in issuer.await_verdict(issuer.show("new.pem"))
+
+
+def test_nor_an_expired_one_after_a_start_with_one_that_was_not_yet_valid(
+    start_pool: Callable[..., LocalPool],
+) -> None:
+    issuer = Issuer(cluster := start_pool(nodes=1, replicas=1, metas=1, tls=True))
+    cluster.kill(META)
+    issuer.renew(begin=3600)
+    cluster.restart(META)
+    cluster.await_page(META, "/healthz")
+    assert "expired" in issuer.await_verdict(issuer.renew(begin=-120, seconds=-60))
 
 
 def test_nor_is_one_that_etcd_would_refuse(start_pool: Callable[..., LocalPool]) -> None:
@@ -126,6 +171,27 @@ def test_a_meta_server_owns_no_shards_while_its_certificate_has_expired(
             eventually(lambda key=key: [pool.put(key, b"x")], despite=(rangewell.Denied, *TRANSIENT))
     assert "certificate has expired" in cluster.get(META, "/readyz")[1]
     issuer.renew()
+    cluster.await_page(META, "/readyz")
+
+
+def test_it_is_not_ready_once_its_authority_has_expired(start_pool: Callable[..., LocalPool]) -> None:
+    issuer = Issuer(cluster := start_pool(nodes=1, replicas=1, metas=1, tls=True))
+    for seconds in 10, 20, 50:  # A slow server may not see the first valid.
+        issuer.trust_new_root(f"brief{seconds}", seconds)
+        if "are in use" in issuer.await_verdict(issuer.renew(by=f"brief{seconds}")):
+            break
+    eventually(lambda: "certificate has expired" in cluster.get(META, "/readyz")[1])
+
+
+def test_it_is_ready_though_its_chain_ends_in_an_expired_one_that_no_peer_needs(
+    start_pool: Callable[..., LocalPool],
+) -> None:
+    issuer = Issuer(cluster := start_pool(nodes=1, replicas=1, metas=1, tls=True))
+    cluster.terminate(META)
+    issuer.renew()
+    issuer.cross_sign_root()
+    issuer.show("new.pem", "cross.pem")
+    cluster.restart(META)
     cluster.await_page(META, "/readyz")
 
 

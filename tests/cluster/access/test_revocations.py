@@ -21,7 +21,7 @@ def is_denied(cluster: LocalPool, token: str) -> bool:
 
 def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
     cluster = start_pool(secure=True, nodes=1, metas=1, replicas=1)
-    names = [*"abcdefghijkl", LONG_NAME, "lost"]
+    names = [*"abcdefghijklmnop", LONG_NAME, "lost"]
     tokens = {name: make_token(cluster, "read", "chat", name=name) for name in names}
     secret = cluster.directory / "secret"
     replace(
@@ -35,6 +35,9 @@ def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
         "revoke\u00a0i",
         f"revoke={LONG_NAME}",
         "revoke j" + "revoke k # stolen" + "revoke l",  # Appended where the last newline was missing.
+        "revoke m" + "Revoke n",
+        "revoke o" + "revoke=p",
+        "# (Unrevoke lost in March)",
         "#revoke lost",
         "# next month (revoke lost once it is unused)",
         "# never auto-revoke lost",
