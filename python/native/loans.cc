@@ -6,6 +6,7 @@
 
 #include "arguments.h"
 #include "base/limits.h"
+#include "base/time.h"
 #include "tensors.h"
 
 namespace rangewell::python {
@@ -79,12 +80,17 @@ std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers, Pace& pace) {
   return borrowed;
 }
 
-std::optional<Fence> Loans::TakeFence() {
+std::optional<Fence> Loans::TakeFence(const Pace& pace) {
   if (fence_ && !(views_.empty() && tensors_.empty())) {
     RaiseInvalid("a call cannot mix the pages of a kv.PagedMemory on a GPU with other buffers");
   }
   if (!gpu_tensor_.is_valid()) return std::move(fence_);
-  return nb::cast<Fence>(nb::module_::import_("rangewell._device").attr("fence_for")(gpu_tensor_, *device_));
+  const double patience = pace.large() ? std::max(0.0, Seconds(pace.time_left())) : 0;
+  const nb::object fence =
+      nb::module_::import_("rangewell._device").attr("fence_for")(gpu_tensor_, *device_, patience);
+  if (!fence.is_none()) return nb::cast<Fence>(fence);
+  if (!pace.large()) throw Pace::TooLarge();
+  Raise({Code::kTimeout, "the GPU's staging memory is still being pinned"});
 }
 
 void Loans::RaiseUnlessDevicesAreAccepted() const {

@@ -35,7 +35,7 @@ class Loans {
 
   // Call this once everything is borrowed. If there is a fence, the buffers are on its pipeline's device, and
   // must not be given to the Client. This may run Python code.
-  std::optional<Fence> TakeFence();
+  std::optional<Fence> TakeFence(const Pace& pace);
 
  private:
   template <typename Span>

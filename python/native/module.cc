@@ -263,7 +263,7 @@ class Caller {
       std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
       PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
       options.ttl = ToTtl(ttl);
-      const std::optional<Fence> fence = call.loans().TakeFence();
+      const std::optional<Fence> fence = call.loans().TakeFence(pace);
       options.timeout = pace.time_left();
       Launch(call, pace,
              [&, shared = std::weak_ptr(Open())](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
@@ -294,7 +294,7 @@ class Caller {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       call.loans().AcceptDevices();
       std::vector<ObjectRead> reads = ToReads(objects, call, pace);
-      const std::optional<Fence> fence = call.loans().TakeFence();
+      const std::optional<Fence> fence = call.loans().TakeFence(pace);
       ReadOptions options{
           .timeout = pace.time_left(), .accept_expired = accept_expired, .fail_fast = fail_fast};
       Launch(call, pace,

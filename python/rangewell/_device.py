@@ -7,6 +7,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable
+from concurrent.futures import Future, wait
 
 from rangewell import _native
 
@@ -16,7 +17,7 @@ HOST = -1
 _DEFAULT_STREAM = 0
 
 _lock = threading.Lock()
-_pipelines: dict[int, _native.Pipeline] = {}
+_pipelines: dict[int, Future[_native.Pipeline]] = {}
 _inherited = threading.local()
 
 
@@ -29,12 +30,28 @@ def _forget_pipelines() -> None:
 os.register_at_fork(after_in_child=_forget_pipelines)  # Their threads don't survive a fork.
 
 
-def pipeline_of(device: int) -> _native.Pipeline:
-    """The one that the whole process shares. The first call for a GPU pins its staging memory."""
+def _start(device: int) -> Future[_native.Pipeline]:
+    """Pinning a GPU's staging memory cannot be cut short, so a thread of its own does that."""
+
+    def run() -> None:
+        try:
+            pipeline.set_result(_native.Pipeline(device))
+        except Exception as error:
+            with _lock:
+                del _pipelines[device]  # The next call tries again.
+            pipeline.set_exception(error)
+
     with _lock:
         if device not in _pipelines:
-            _pipelines[device] = _native.Pipeline(device)
+            pipeline: Future[_native.Pipeline] = Future()
+            threading.Thread(target=run, name="rangewell-pinning").start()
+            _pipelines[device] = pipeline
         return _pipelines[device]
+
+
+def pipeline_of(device: int) -> _native.Pipeline:
+    """The one that the whole process shares."""
+    return _start(device).result()
 
 
 def current_stream(tensor: object, device: int) -> int:
@@ -47,9 +64,12 @@ def current_stream(tensor: object, device: int) -> int:
     return int((inherited[device] if inherited else torch.cuda.current_stream(device)).cuda_stream)
 
 
-def fence_for(tensor: object, device: int) -> _native.Fence:
-    """The binding calls this for a tensor on a GPU that is passed to a read or a put."""
-    return pipeline_of(device).fence(current_stream(tensor, device))
+def fence_for(tensor: object, device: int, patience: float) -> _native.Fence | None:
+    """For a tensor on a GPU that is passed to a read or a put. None if its pipeline is still starting."""
+    pipeline = _start(device)
+    if not pipeline.done() and not wait([pipeline], patience).done:
+        return None
+    return pipeline.result().fence(current_stream(tensor, device))
 
 
 def with_current_streams(work: Callable[[], None]) -> Callable[[], None]:

@@ -6,14 +6,17 @@
 #include <string.h>
 #include <unistd.h>
 
-volatile int busy_seconds, waits, refuses_read_only;
+volatile int busy_seconds, waits, refuses_read_only, pinning_held;
 
 #define OK(name) int name() { return 0; }
 OK(cuInit) OK(cuGetErrorString) OK(cuDeviceGet) OK(cuDevicePrimaryCtxRetain) OK(cuCtxPushCurrent_v2) OK(cuCtxPopCurrent_v2)
 OK(cuThreadExchangeStreamCaptureMode) OK(cuCtxGetStreamPriorityRange) OK(cuStreamCreateWithPriority) OK(cuStreamDestroy_v2)
 OK(cuStreamSynchronize) OK(cuEventCreate) OK(cuEventDestroy_v2) OK(cuEventRecord) OK(cuEventQuery) OK(cuEventSynchronize)
 OK(cuMemFree_v2) OK(cuMemFreeHost) OK(cuMemHostUnregister) OK(cuModuleLoadData) OK(cuModuleGetFunction)
-int cuMemHostRegister_v2(void* at, size_t size, unsigned flags) { return refuses_read_only && (flags & 8) ? 801 : 0; }
+int cuMemHostRegister_v2(void* at, size_t size, unsigned flags) {
+  for (int waited = 0; pinning_held; usleep(1000)) if (++waited == 20000) pinning_held = 0;
+  return refuses_read_only && (flags & 8) ? 801 : 0;
+}
 int cuMemAlloc_v2(void** at, size_t size) { *at = malloc(size); return 0; }
 int cuMemHostAlloc(void** at, size_t size) { *at = malloc(size); return 0; }
 int cuMemcpyHtoDAsync_v2(void* to, void* from, size_t size) { memcpy(to, from, size); return 0; }

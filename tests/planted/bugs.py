@@ -195,9 +195,9 @@ BUGS = [
     ),
     Bug(
         "a read that has given up keeps its object, so new ones are evicted",
-        "src/node/serve/session.cc",
-        "reads_.EndLongRead();",
-        "",
+        "src/transfer/connection_pool.cc",
+        "kDialForMentionsAfter = 500ms;",
+        "kDialForMentionsAfter = 1h;",
     ),
     Bug(
         "a read that goes on receiving after its call has ended",
