@@ -1,13 +1,35 @@
 # A wipe, a restore or one lost write of the ledger costs sound replicas
 
-**This bug is open.**
-
 **Who found it.** A tester of the known issues and one who checked a record of clients' calls, both models. The documents had admitted both cases as limits.
 
 **How it showed.** A node was stopped, and the ledger wiped under its running meta server. Its disk's objects were not served again, though it had missed no change. And if the ledger loses one change that an absent node missed, that node drops the whole shard.
 
-**The cause.** A mark says how far a log had come, but not what was in it. So a repair (`meta/log/log_state.cc`) can only bar every label, and every absent node, from before it.
+**The cause.** A mark said how far a log had come, but not what was in it. So a repair (`meta/log/log_state.cc`) could only bar every label, and every absent node, from before it.
 
-**The fix to try.** Marks carry the latest tombstones and the checkpoint: step 4 of [doubt.md](../doubt.md), which so far is only in the model.
+**The fix.** Step 4 of [doubt.md](../doubt.md), in `meta/log/recall`. A model built it.
 
-**The test.** `ADiskThatMissedNothingIsStillNotServedAfterAWipe` and `OneLostWriteStillCostsAnAbsentNodeTheWholeShard` assert today's behaviour.
+- Every mark has the log's base, its checkpoint, and the place of its last tombstone. Four nodes' marks also have the tombstones in the head and in the last batch.
+- A repair logs those again. It raises the base and the checkpoint only over tombstones that neither the log nor the mark has.
+- A disk from before a gap is now held, as memory is. The hold remembers its label, since a tombstone that is only for a disk raises no floor.
+- A server that sees the ledger change while it is confirmed adds its own mark, and awaits no witness. Nothing else could vouch for a pool's only node.
+
+| The model | The product | Why |
+| --- | --- | --- |
+| Every node has the latest 100 tombstones | Four have up to 63, sent whole with each mark | With 600 nodes, 10,000 tombstones a second would be 240 MB/s even if each were sent once. A whole list needs no catching up |
+| A stamp for the nodes that were forgotten | The lower of the floor and `unnamed_from` | The log has both already, even if an older release wrote it |
+| A fork's tombstones are logged again | Only those of a history that continues the log | The product cannot order two histories' stamps, and a wrong date would let a tombstone end a later put |
+| Only nodes are witnesses | A running owner is one too | See above |
+
+These departures were tried in the simulator, and not in the model.
+
+**The tests.** The stories in `witnesses.cc`. `OneLostWriteCostsAnAbsentNodeOnlyThatKey` and `ARunningServerVouchesForTheDiskOfItsOnlyNode` replace two that asserted the loss. The tester's script now shows no harm.
+
+**The cost.** A mark is up to about 90 bytes longer, and a witness's up to 3 KB. The effect on the put rate was not measured.
+
+## Still open
+
+A node or a disk still drops the shard in these cases. `AShardThatANodeHadToDropIsRebuilt` shows the first.
+
+- It has missed a lost tombstone that no mark has. Witnesses have the latest 32 to 63, but only those in the head, 0 to 31, until a new owner has filled a batch, or with over 1,024 shards. Labels have none.
+- The tombstones are of a history that has gone on apart from the log.
+- It fell silent before a lost `forget` of another node, and has missed a change.

@@ -10,5 +10,13 @@
 
 **Cost.** None that we know of.
 
-**Still open.** Outages of 3 s or more, under 6 s apart, do the same while they go on. The owner cannot tell them from a cut of its own that hid that node too.
-`RepairsStillWaitWhileTheLedgerIsAwayHalfOfTheTime` expects that. I tried no fix.
+## Longer outages
+
+Outages of 3 s or more, under 6 s apart, still did the same. An owner cannot tell one of them from a cut of its own that hid the node too.
+
+**Fix.** Spells of contact add up. A node that has been down throughout the owner's last 40 renewals, which is 10 s of contact, has failed. A model made this fix.
+Going only by whether the owner hears most nodes was rejected on paper: the few on the ledger's side of a partition would be repaired as soon as it healed.
+
+**Test.** `RepairsAreMadeThoughTheLedgerIsAwayHalfOfTheTime`, which had asserted that none were.
+
+**Cost.** A healthy node that misses every one of those spells has its replicas copied needlessly.

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "meta/log/recall.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -57,6 +58,7 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
 void ShardSet::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (services_.writer.member() != membership_.id() || std::ssize(slots_) != map.shards_size()) {
+    KeepOwnMarks();
     for (uint32_t index = 0; index < slots_.size(); ++index) GiveUp(index);
     slots_ = std::vector<Slot>(map.shards_size());
     services_.writer.StartOver();
@@ -91,6 +93,18 @@ void ShardSet::FollowMap() {
   services_.standby.FollowMap();
   StartEpochs();
   HandOverUnwanted();
+}
+
+void ShardSet::KeepOwnMarks() {
+  uint64_t pool_id = 0;
+  std::map<uint32_t, OwnMarks::MarkPtr> marks;
+  ForEach([&](Shard& shard) {
+    if (!shard.tenure().open()) return;
+    const LogState& log = shard.tenure().log().counted();
+    pool_id = log.head.pool_id();
+    marks[shard.tenure().shard()] = std::make_shared<const wire::Mark>(WitnessMarkOf(log));
+  });
+  if (!marks.empty()) services_.own_marks.Keep(pool_id, std::move(marks));
 }
 
 void ShardSet::StartEpochs() {

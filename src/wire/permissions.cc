@@ -70,11 +70,14 @@ constexpr size_t kMaxViews = 4096;
 constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
 constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
                                 Repeated(2, Nested(View::kServersFieldNumber, kServer))};
-constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
+constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber),
+                                Nested(Mark::kFloorFieldNumber),
                                 Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView)),
                                 Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
+                                Bytes(Mark::kBoundsFieldNumber, kKiB),
+                                Bytes(Mark::kRecentFieldNumber, 4 * kKiB),
                                 Repeated(64, Nested(Mark::kGapsFieldNumber))};
-constexpr FieldLimit kHold[] = {Nested(Hold::kSyncedFieldNumber)};
+constexpr FieldLimit kHold[] = {Nested(Hold::kSyncedFieldNumber), Nested(Hold::kLabelFieldNumber)};
 constexpr FieldLimit kShardReport[] = {
     Nested(ShardReport::kMarkFieldNumber, kMark), Nested(ShardReport::kSyncedFieldNumber),
     Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber),

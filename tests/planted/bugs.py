@@ -767,15 +767,33 @@ BUGS = [
     ),
     Bug(
         "the log: a repair does not raise the base",
-        "src/meta/log/log_state.cc",
-        "RaiseBase(wire::StampOf(mark->floor()));",
-        "RaiseFloor(wire::StampOf(mark->floor()));",
+        "src/meta/log/recall.cc",
+        "log.RaiseBase(base);",
+        "log.RaiseFloor(base);",
+    ),
+    Bug(
+        "the log: a repair does not log the witnesses' tombstones again",
+        "src/meta/ownership/tenure.cc",
+        "tombstones_.LogAgain(recalled);",
+        "",
+    ),
+    Bug(
+        "the log: witnesses are sent no tombstones",
+        "src/meta/ownership/attachments.cc",
+        "recent_ = DescribeRecent(log_.landed());",
+        "",
+    ),
+    Bug(
+        "the log: a repair lets a forgotten node back in",
+        "src/meta/log/recall.cc",
+        "struck, lost_until}",
+        "lost_until}",
     ),
     Bug(
         "the log: a repair empties nodes that have missed no change",
-        "src/meta/log/log_state.cc",
-        "RaiseBase(wire::StampOf(mark->floor()));",
-        "RaiseBase({epoch, 0});",
+        "src/meta/log/recall.cc",
+        "log.RaiseBase(base);",
+        "log.RaiseBase(all);",
     ),
     Bug(
         "the log: a repair leaves out the views in the nodes' marks",
@@ -1055,8 +1073,8 @@ BUGS = [
     ),
     Bug(
         "disks: a repaired log believes earlier labels",
-        "src/meta/log/log_state.cc",
-        ", StampAt(head.trusted_from(), kLongAgo)",
+        "src/meta/log/recall.cc",
+        "log.BarLabelsBefore(oldest_label);",
         "",
     ),
     Bug(

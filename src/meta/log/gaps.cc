@@ -53,13 +53,15 @@ wire::Gap GapThatNoNodeCloses(uint64_t epoch) {
 
 }  // namespace
 
-void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged) {
+void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged,
+              const wire::Mark* last) {
   const std::vector<LogState> ends = EndsOf(log, marks);
   auto& gaps = *log.head.mutable_gaps();
   gaps.Clear();
   for (const LogState& end : ends) {
     for (const wire::Gap& open : end.head.gaps()) (*gaps.Add() = open).clear_has_this_node();
-    AwaitMembers(end, epoch, log.head);
+    if (last == nullptr || end.position().term() != last->position().term())
+      AwaitMembers(end, epoch, log.head);
   }
   // If two histories have gone on apart, nothing says which of two changes to a key came first.
   const auto has_every_change = [&](const LogState& end) {
@@ -83,6 +85,8 @@ uint64_t DoubtedBefore(const wire::LogHead& head) {
 wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log) {
   if (wire::StampOf(hold.synced()) < log.base() || !log.HasUnnamed() ||
       log.head.unnamed_from().epoch() >= hold.before())
+    return wire::Hold::DROP;
+  if (hold.has_label() && (!log.head.has_checkpoint() || wire::StampOf(hold.label()) < log.oldest_label()))
     return wire::Hold::DROP;
   return hold.synced().epoch() < DoubtedBefore(log.head) ? wire::Hold::KEEP : wire::Hold::RELEASE;
 }

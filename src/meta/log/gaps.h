@@ -14,8 +14,10 @@
 namespace rangewell::meta {
 
 // Before LogState::Repair, and with the same arguments. `unchanged` says that no change can have been made
-// under this log since it parted from those marks' own.
-void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged);
+// under this log since it parted from those marks' own. No owner has gone on from the epoch of `last`, if
+// given.
+void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged,
+              const wire::Mark* last);
 uint64_t DoubtedBefore(const wire::LogHead& head);  // The epoch of the latest gap, or 0.
 wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log);
 const NodeList::Members& LatestMembersOf(const LogState& log);

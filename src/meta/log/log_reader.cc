@@ -4,6 +4,7 @@
 
 #include "meta/log/cell_checksum.h"
 #include "meta/log/ledger_keys.h"
+#include "meta/log/recall.h"
 
 namespace rangewell::meta {
 
@@ -76,6 +77,7 @@ LogReader::Found LogReader::Assemble(uint32_t shard) {
   for (const wire::View& view : log.head.views()) sound = sound && AddList(log, view.members());
   for (const auto& absence : log.head.absences()) sound = sound && AddList(log, absence.nodes());
   if (!sound) return {.damaged = true, .leftovers = true};
+  AdoptFromOlderRelease(log);
   return {std::move(log)};
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "meta/log/recall.h"
+
 namespace rangewell::meta {
 namespace {
 
@@ -43,16 +45,17 @@ const wire::Position& LogState::position() const {
   return head.history().empty() ? wire::Position::default_instance() : *head.history().rbegin();
 }
 
-// No floor tells what a disk has missed, so a repair bars them all.
-Stamp LogState::oldest_label() const {
-  return std::max({wire::StampOf(head.checkpoint()), base(), StampAt(head.trusted_from(), kLongAgo)});
-}
+Stamp LogState::oldest_label() const { return std::max(wire::StampOf(head.checkpoint()), base()); }
 
 void LogState::RaiseFloor(Stamp to) { wire::SetStamp(head.mutable_floor(), std::max(floor(), to)); }
 
 void LogState::RaiseBase(Stamp to) {
   wire::SetStamp(head.mutable_base(), std::max(base(), to));
   RaiseFloor(to);
+}
+
+void LogState::BarLabelsBefore(Stamp stamp) {
+  if (head.has_checkpoint()) wire::SetStamp(head.mutable_checkpoint(), std::max(oldest_label(), stamp));
 }
 
 bool LogState::HasUnnamed() const {
@@ -83,12 +86,14 @@ bool LogState::Contains(const wire::Mark& mark) const {
   return Has(mark.position());
 }
 
-void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) {
+wire::RecentTombstones LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) {
   // The latest first, since it makes the earlier marks of its term needless.
   std::vector<const wire::Mark*> by_age(marks.begin(), marks.end());
   std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) {
-    return std::pair(mark->position().epoch(), mark->position().index());
+    return std::tuple(mark->position().epoch(), mark->position().index(), mark->recent().size(),
+                      mark->bounds().size());
   });
+  wire::RecentTombstones recalled = MakeUpForLostEntries(*this, by_age, epoch);
   uint64_t latest_lost = 0;
   auto& history = *head.mutable_history();
   uint64_t forgotten_epoch = head.forgotten_epoch();
@@ -105,8 +110,7 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
     const LogState known = Of(*mark);
     std::ranges::for_each(known.head.history(), learn);
     forgotten_epoch = std::max(forgotten_epoch, known.head.forgotten_epoch());
-    // The log's own tombstones are all there, so only those that it has lost cost any node its shard.
-    RaiseBase(wire::StampOf(mark->floor()));
+    RaiseFloor(wire::StampOf(mark->floor()));
     // A view that a later epoch's mark lacks was retired. Few nodes still name it, so it could not close
     // again.
     latest_lost = std::max(latest_lost, mark->position().epoch());
@@ -128,6 +132,7 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
   head.set_trusted_from(epoch);
   // Nodes that nobody here has heard of may have leases too.
   head.add_views()->mutable_id()->set_term(epoch);
+  return recalled;
 }
 
 void LogState::BeginEpoch(uint64_t epoch, uint64_t term) {
@@ -140,6 +145,7 @@ void LogState::BeginEpoch(uint64_t epoch, uint64_t term) {
   wire::Position& first = *history.Add();
   first.set_epoch(epoch);
   first.set_term(term);
+  head.set_ends_kept_in(term);
 }
 
 }  // namespace rangewell::meta

@@ -25,6 +25,7 @@ struct LogState {
   bool HasUnnamed() const;     // Whether changes leave tombstones for nodes that nobody can name.
   void RaiseFloor(Stamp to);
   void RaiseBase(Stamp to);
+  void BarLabelsBefore(Stamp stamp);
 
   wire::Mark DescribePast() const;  // Only its history and its gaps.
   // Only where the history has been forgotten does this go by the epochs' numbers.
@@ -32,11 +33,13 @@ struct LogState {
   // False if the node that has this mark knows of an entry that the log has lost.
   bool Contains(const wire::Mark& mark) const;
   // Makes a log that cannot be trusted safe to go on with. It keeps all that nodes hold which missed nothing.
-  void Repair(std::span<const wire::Mark* const> marks, uint64_t epoch);
+  // Gives the lost tombstones that the marks have, which the epoch's first entry must log again.
+  wire::RecentTombstones Repair(std::span<const wire::Mark* const> marks, uint64_t epoch);
   void BeginEpoch(uint64_t epoch, uint64_t term);
 
   wire::LogHead head;
-  std::map<uint64_t, NodeListPtr> lists;  // Those that the head refers to.
+  std::map<uint64_t, NodeListPtr> lists;                     // Those that the head refers to.
+  std::shared_ptr<const wire::RecentTombstones> last_batch;  // If it is of this epoch.
 };
 
 }  // namespace rangewell::meta

@@ -12,7 +12,8 @@ namespace rangewell::meta {
 namespace {
 
 constexpr int kPerBatch = 32;
-constexpr uint64_t kBytesPerBatch = 1280;  // In the ledger, with its key and the ledger's own overhead.
+constexpr int kMostShardsWithLastBatch = 1024;  // One message has the marks of all shards.
+constexpr uint64_t kBytesPerBatch = 1280;       // In the ledger, with its key and the ledger's own overhead.
 constexpr double kShareOfQuota = 0.3;
 // Renewals must always find room.
 constexpr double kRefuseFrom = 0.9;
@@ -117,6 +118,7 @@ void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
   ++services_.stats.log_repairs;
   LogState& log = log_.Amend();
   log.RaiseBase(log.floor());
+  log.BarLabelsBefore(StampAt(log_.epoch(), kLongAgo));
   log.head.set_trusted_from(log_.epoch());
   log.head.set_batch_tokens(log.head.batch_tokens() ^ missing);
 }
@@ -161,13 +163,35 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   tombstone.set_key_low(hash.second);
   wire::SetStamp(tombstone.mutable_stamp(), stamp);
   tombstone.set_of_put(of_put);
-  Note(tombstone, log.head.next_batch());
-  ++services_.stats.tombstones;
-  if (log.head.tombstones_size() >= kPerBatch) MoveOutOfHead(log.head);
+  Added(tombstone);
   log_.WhenCounted(std::move(counted));
 }
 
-void Tombstones::MoveOutOfHead(wire::LogHead& head) {
+void Tombstones::LogAgain(const wire::RecentTombstones& recalled) {
+  for (const wire::Tombstone& tombstone : recalled.tombstones())
+    Added(*log_.Amend().head.add_tombstones() = tombstone);
+}
+
+void Tombstones::Added(const wire::Tombstone& tombstone) {
+  LogState& log = log_.Amend();
+  Note(tombstone, log.head.next_batch());
+  ++services_.stats.tombstones;
+  wire::TombstonePlace& end = *log.head.mutable_end_of_tombstones();
+  *end.mutable_entry() = log.position();
+  wire::SetStamp(end.mutable_logged(), StampAt(log_.epoch(), services_.loop.Now() + 1ns));
+  if (log.head.tombstones_size() >= kPerBatch) MoveOutOfHead(log);
+}
+
+void Tombstones::MoveOutOfHead(LogState& log) {
+  wire::LogHead& head = log.head;
+  if (services_.membership.map().shards_size() <= kMostShardsWithLastBatch) {
+    auto last = std::make_shared<wire::RecentTombstones>();
+    *last->mutable_since() = head.end_of_batches();
+    *last->mutable_tombstones() = head.tombstones();
+    log.last_batch = std::move(last);
+  }
+  *head.mutable_end_of_batches() = head.end_of_tombstones();
+
   wire::TombstoneBatch stored;
   stored.mutable_tombstones()->Swap(head.mutable_tombstones());
   wire::SetStamp(stored.mutable_logged(), StampAt(log_.epoch(), services_.loop.Now()));

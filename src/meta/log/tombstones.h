@@ -35,6 +35,7 @@ class Tombstones {
   // whenever they come, that a shard has changed here. So its first change needs one, which raises the floor.
   bool AwaitFirstChange() const;
   void Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted);
+  void LogAgain(const wire::RecentTombstones& recalled);  // Straight after Load.
 
   // How far the base must rise for them to fit their budget, but not beyond `limit`.
   Stamp BaseToFit(Stamp limit) const;
@@ -60,7 +61,8 @@ class Tombstones {
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
   void Loaded(const wire::LogHead& head, std::deque<Batch> found);
-  void MoveOutOfHead(wire::LogHead& head);
+  void Added(const wire::Tombstone& tombstone);
+  void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;
 
   Services& services_;

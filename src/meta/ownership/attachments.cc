@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "meta/log/gaps.h"
+#include "meta/log/recall.h"
 
 namespace rangewell::meta {
 namespace {
 
 constexpr int kBreaksForgiven = 2;
+constexpr size_t kNodesWithTombstones = 4;  // The witnesses, and one in case one of them is silent.
 
 }  // namespace
 
@@ -92,7 +94,9 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
 }
 
 void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
-  const Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
+  Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
+  if (attachment.from_disk && !attachment.knows_gaps)  // It would serve what it ought to hold.
+    base = std::max(base, StampAt(DoubtedBefore(log_.draft().head), kLongAgo));
   wire::SetStamp(news.mutable_list_from(), base);
   news.set_doubted_before(DoubtedBefore(log_.draft().head));
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
@@ -118,6 +122,11 @@ void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Ma
   *mark.mutable_position() = log.position();
   *mark.mutable_floor() = log.head.floor();
   if (attachment.knows_gaps && attachment.mark_sent < past_changed_at_) mark.MergeFrom(past_);
+  if (attachment.knows_gaps) {
+    mark.set_bounds(bounds_);
+    if (first_asked_.size() < kNodesWithTombstones || std::ranges::count(first_asked_, node.id) > 0)
+      mark.set_recent(recent_);
+  }
   if (std::exchange(attachment.mark_sent, log.position().index()) >= views_changed_at_) return;
   for (const wire::View& view : log.head.views()) {
     wire::View& marked = *mark.add_views() = view;
@@ -129,6 +138,14 @@ void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Ma
 }
 
 void Attachments::EntryLanded() {
+  bounds_ = DescribeBounds(log_.landed());
+  recent_ = DescribeRecent(log_.landed());
+  first_asked_.clear();
+  for (size_t i = 0; i < by_node_.size() && first_asked_.size() < kNodesWithTombstones; ++i) {
+    const auto node = static_cast<NodeId>((next_witness_ + i) % by_node_.size());
+    if (StateOf(node) >= Attachment::kReported) first_asked_.push_back(node);
+  }
+
   std::vector<uint64_t> views;
   for (const wire::View& view : log_.landed().head.views()) views.push_back(wire::TagOf(view));
   if (std::exchange(marked_views_, views) != views) views_changed_at_ = log_.landed().position().index();

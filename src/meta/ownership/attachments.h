@@ -103,6 +103,8 @@ class Attachments {
   uint64_t views_changed_at_ = 1;       // and the index since which they have been the same.
   wire::Mark past_;                     // The same for its history and its gaps, which only close.
   uint64_t past_changed_at_ = 1;
+  std::string bounds_, recent_;      // As in the mark of that entry,
+  std::vector<NodeId> first_asked_;  // and the nodes that are sent the latter.
 };
 
 }  // namespace rangewell::meta

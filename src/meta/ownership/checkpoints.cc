@@ -45,6 +45,8 @@ void Checkpoints::Advance() {
   const Time now = services_.loop.Now();
   if (!log_.draft().head.has_checkpoint() || now < next_) return;
   next_ = now + kHeartbeatInterval;
+  // Nodes that nobody can name may have disks. Every change leaves them a tombstone, so no note is needed.
+  if (log_.draft().HasUnnamed()) return DropNotes();
   const Stamp believed = log_.draft().oldest_label();
   const std::optional<Stamp> oldest = OldestLabel();
   if (!oldest) {
@@ -77,7 +79,10 @@ void Checkpoints::ForgetOldNotes() {
 void Checkpoints::NoteDrop(std::string_view key) {
   if (!OldestBelieved()) return;
   notes_[StableHash(key)] = services_.loop.Now();
-  if (notes_.size() <= kMaxNotes / services_.membership.map().shards_size()) return;
+  if (notes_.size() > kMaxNotes / services_.membership.map().shards_size()) DropNotes();
+}
+
+void Checkpoints::DropNotes() {
   notes_ = {};
   noted_since_ = services_.loop.Now() + 1ns;
 }

@@ -30,6 +30,7 @@ class Checkpoints {
   std::optional<Stamp> OldestLabel() const;
   std::optional<Stamp> OldestBelieved() const;
   void ForgetOldNotes();
+  void DropNotes();
   Stamp At(Time time) const { return StampAt(log_.epoch(), time); }
 
   Services& services_;

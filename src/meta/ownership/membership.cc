@@ -16,6 +16,7 @@ constexpr Duration kGap = 900ms;  // In another member's renewals.
 constexpr Duration kLongestElection = 4s;
 constexpr Duration kComplainEvery = 1min;
 constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one transaction.
+constexpr size_t kRenewalsPerLease = kLease / kRenewalInterval;
 constexpr size_t kMaxExpulsionsAtOnce = 32;
 // Nodes that start, or that come back, reach all the servers within this time of each other.
 constexpr Duration kCutOffAfter = kLongestRedialPause + kHeartbeatInterval;
@@ -72,6 +73,10 @@ bool Membership::ledger_lost() const {
 
 Time Membership::in_touch_since() const {
   return loop_.Now() < confirmed_until_ - kConfirmedFor + kSilenceLimit ? in_touch_since_ : kNever;
+}
+
+Time Membership::in_touch_for_a_lease_since() const {
+  return renewals_sent_.size() == kRenewalsPerLease ? renewals_sent_.front() : kLongAgo;
 }
 
 bool Membership::waking() const {
@@ -136,7 +141,9 @@ void Membership::Renewal() {
     steadiness_.InTouch(loop_.Now());
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
     bool was_confirmed = confirmed();
-    confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
+    last_confirmed_until_ = confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
+    renewals_sent_.push_back(sent);
+    if (renewals_sent_.size() > kRenewalsPerLease) renewals_sent_.pop_front();
     if (was_confirmed) return;
     confirmed_since_ = loop_.Now();
     if (cut_off()) PollNow();
@@ -232,6 +239,7 @@ bool Membership::MaySettle(const wire::PoolMap& next) const {
 // The server takes the ledger as it now is. Each shard's next owner compares its log with the nodes' marks.
 void Membership::DistrustLedger() {
   spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
+  distrusted_at_ = loop_.Now();
   map_.Clear();
   revision_ = 0;
   only_dozed_ = false;

@@ -6,6 +6,7 @@
 // So a server that cannot serve must see to it that one of the two happens.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -43,6 +44,10 @@ class Membership {
   Time confirmed_since() const { return confirmed() ? confirmed_since_ : kNever; }
   // The same, but for gaps between renewals that a node's stream would have outlasted.
   Time in_touch_since() const;
+  // Since when it has been in touch for a lease in all, whatever the gaps, or kLongAgo.
+  Time in_touch_for_a_lease_since() const;
+  Time last_confirmed_until() const { return last_confirmed_until_; }  // Under this id or an earlier one.
+  Time distrusted_at() const { return distrusted_at_; }  // When it last found that the ledger had gone back.
 
   // True once the ledger has been away for longer than an election takes.
   bool ledger_lost() const;
@@ -180,6 +185,9 @@ class Membership {
   Histogram renewal_waits_;
   Time confirmed_since_ = kNever;
   Time in_touch_since_ = kNever;
+  std::deque<Time> renewals_sent_;  // The latest that have landed.
+  Time last_confirmed_until_ = kLongAgo;
+  Time distrusted_at_ = kLongAgo;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to assignment.
   bool leaving_ = false;

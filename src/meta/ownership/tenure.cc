@@ -204,6 +204,8 @@ void Tenure::JudgeLog() {
   LogState log = found_.log.value_or(LogState());
   std::vector<const wire::Mark*> marks;
   for (const auto& [node, report] : reports_) marks.push_back(&report.mark());
+  // Not if another owner has repaired the log already.
+  if (own_mark_ && LogState::Of(*own_mark_).Has(log.position())) marks.push_back(own_mark_.get());
   const bool trusted = !found_.damaged && std::ranges::all_of(marks, [&](const wire::Mark* mark) {
     return log.Contains(*mark);
   });
@@ -231,12 +233,13 @@ void Tenure::JudgeLog() {
   index_->own = true;
   services_.feed.Offer(shard(), index_, term());
   services_.stats.cold_takeovers += found_.log && !warm ? 1 : 0;
+  wire::RecentTombstones recalled;
   if (!trusted) {
     services_.membership.ComplainOfLostLogs();
     ++services_.stats.log_repairs;
     if (found_.damaged) log.RaiseBase(log.floor());
-    OpenGaps(log, marks, epoch(), HasAwaitedLostMarks(log));
-    log.Repair(marks, epoch());
+    OpenGaps(log, marks, epoch(), HasAwaitedLostMarks(log), own_mark_.get());
+    recalled = log.Repair(marks, epoch());
   }
 
   phase_ = Phase::kOpening;
@@ -245,10 +248,12 @@ void Tenure::JudgeLog() {
     services_.membership.NoteLogged(shard());
   });
   tombstones_.Load(found_.leftovers || !trusted, [this] { attachments_.Prompt(Attachment::kReported); });
+  tombstones_.LogAgain(recalled);
   views_.Begin();
   for (const auto& [node, report] : std::exchange(reports_, {})) Admit(services_.roster[node], report);
   attachments_.Prompt(Attachment::kToReset);
   found_ = {};
+  own_mark_.reset();
 }
 
 void Tenure::EntryLanded() {

@@ -73,7 +73,8 @@ class Tenure {
   Gaps gaps_{log_};
   std::shared_ptr<Index> index_;
 
-  // These two last until the log has been judged.
+  // These three last until the log has been judged.
+  OwnMarks::MarkPtr own_mark_ = services_.own_marks.Of(log_.shard());
   LogReader::Found found_;
   std::map<NodeId, wire::ShardReport> reports_;
 

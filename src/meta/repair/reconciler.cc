@@ -141,9 +141,14 @@ std::vector<NodeInfo*> Reconciler::Counted(const Entry& entry) const {
 
 // A server that has been paused or cut off finds that every node is silent. So silence says something about a
 // node only once this server has been in touch with the ledger and with other nodes for a while.
-Time Reconciler::SilenceCountsFrom() const {
-  const Time in_touch_since =
-      std::max(services_.membership.in_touch_since(), services_.roster.connected_since());
+// A ledger that keeps going away must not put that off for ever, so short spells add up.
+Time Reconciler::SilenceCountsFrom(const NodeInfo* node) const {
+  const Time silent_since = node == nullptr ? services_.roster.started()
+                            : node->up()    ? kNever
+                                            : node->down_since;
+  Time in_touch_since = services_.roster.connected_since();
+  if (silent_since >= services_.membership.in_touch_for_a_lease_since())
+    in_touch_since = std::max(in_touch_since, services_.membership.in_touch_since());
   return std::min(in_touch_since, services_.loop.Now()) + Roster::kReconnectTime;
 }
 
@@ -157,7 +162,7 @@ Time Reconciler::FailuresCertainAt(const Entry& entry) const {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
     if (node != nullptr ? catalog_.attached(node->id) : all_known) continue;
     if (node != nullptr && node->up()) return kNever;  // The end of its inventory leads to a review.
-    certain = std::max(certain, SilenceCountsFrom());
+    certain = std::max(certain, SilenceCountsFrom(node));
     if (node != nullptr) certain = std::max({certain, GraceEnds(*node), node->back_by});
   }
   return certain;

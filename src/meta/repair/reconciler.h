@@ -46,7 +46,7 @@ class Reconciler {
   void ContinuePass();
   void ReviewNow(Entry& entry);
   Time NoteAbsences(Entry& entry);
-  Time SilenceCountsFrom() const;
+  Time SilenceCountsFrom(const NodeInfo* node) const;
   Time FailuresCertainAt(const Entry& entry) const;
   Time Repair(Entry& entry);
   Time RepairDueAt(const Entry& entry) const;

@@ -181,7 +181,9 @@ bool ShardState::HoldIfInDoubt(const wire::ShardNews& news) {
   if (!was_away_ || synced.epoch >= news.doubted_before()) return false;
   if (hold_) synced = std::min(synced, wire::StampOf(hold_->synced()));
   const uint64_t before = std::max(news.doubted_before(), hold().before);
-  hold_.emplace().set_before(before);
+  if (!hold_) hold_.emplace();
+  hold_->set_before(before);
+  if (from_disk_ && synced_.epoch < news.doubted_before()) wire::NoteHeldLabel(*hold_, synced_);
   wire::SetStamp(hold_->mutable_synced(), synced);
   first_held_ = {};
   offered_ = false;

@@ -4,7 +4,7 @@
 
 #include "node/control/allegiance.h"
 #include "node/store_disk.h"
-#include "wire/fields.h"
+#include "wire/marks.h"
 
 namespace rangewell::node {
 namespace {
@@ -49,6 +49,8 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
     if (!shard.has_hold() || wire::StampOf(label.hold().synced()) < wire::StampOf(shard.hold().synced()))
       *shard.mutable_hold()->mutable_synced() = label.hold().synced();
     shard.mutable_hold()->set_before(std::max(shard.hold().before(), label.hold().before()));
+    if (label.hold().has_label())
+      wire::NoteHeldLabel(*shard.mutable_hold(), wire::StampOf(label.hold().label()));
   }
   const auto progress = [](const kept::Shard& of) {
     return std::tuple(of.epoch(), of.mark().position().epoch(), of.mark().position().index());
@@ -278,8 +280,11 @@ void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
   kept::Control control = hooks_.control();
-  if (control.shards_size() > kMostShardsWithHistories) {
-    for (kept::Shard& shard : *control.mutable_shards()) shard.mutable_past()->clear_history();
+  for (kept::Shard& shard : *control.mutable_shards()) {
+    shard.mutable_past()->clear_recent();
+    if (control.shards_size() <= kMostShardsWithHistories) continue;
+    shard.mutable_past()->clear_history();
+    shard.mutable_past()->clear_bounds();
   }
   for (Drive& drive : drives_) {
     if (drive.log->away()) continue;

@@ -30,6 +30,7 @@ std::set<MissedChanges::TombstoneId> MissedChanges::IdsIn(const ledger::Cell& ce
 
 void MissedChanges::Written(const ledger::Cell& cell) {
   for (const TombstoneId& id : IdsIn(cell)) {
+    if (cell.key.starts_with(meta::keys::kTombstones)) with_batches_.insert(std::get<0>(id));
     if (!logged_.insert(id).second) continue;
     for (const Program& node : pool_.nodes()) {
       if (node.running()) missed_[node.first_process].push_back({id, node.process->Now()});
@@ -45,7 +46,20 @@ void MissedChanges::LedgerReplaced() {
   }
 }
 
+bool MissedChanges::IsInTouch(const Program& node) {
+  const auto cut = [&](const Program& meta) { return pool_.network().IsCutOff(node.id(), meta.id()); };
+  return std::exchange(last_seen_[node.id()], node.process) == node.process && node.running() &&
+         !node.paused() && std::ranges::none_of(pool_.metas(), cut);
+}
+
 void MissedChanges::Poll() {
+  for (const Program& node : pool_.nodes()) {
+    if (IsInTouch(node)) continue;
+    for (auto& [process, of_node] : missed_) {
+      for (Missed& missed : of_node)
+        missed.witnessed &= process == node.first_process && pool_.nodes().size() > 1;
+    }
+  }
   for (const Program& node : pool_.nodes()) {
     // A node that belongs to no pool needs no lease.
     if (!node.node || node.node->store().leases().CoverAll(kNever - 1ns)) continue;
@@ -58,7 +72,8 @@ void MissedChanges::Poll() {
 bool MissedChanges::MayDrop(const Program& node, std::string_view qualified_key) {
   const uint32_t shard = ShardOf(StableHash(qualified_key), pool_.shape().shards);
   const auto lost_there = [&](const Missed& missed) {
-    return missed.lost && std::get<0>(missed.tombstone) == shard;
+    return missed.lost && std::get<0>(missed.tombstone) == shard &&
+           (!missed.witnessed || with_batches_.contains(shard));
   };
   return std::ranges::any_of(missed_[node.first_process], lost_there) &&
          !node.node->store().leases().Cover(shard, node.process->Now());

@@ -1,5 +1,6 @@
 // The exception in promise 10: a node may drop a shard if the ledger has lost a change to it that the node
-// missed. It goes by the ledger's contents and the nodes' leases, and not by any log's base or floor.
+// missed, and no witness can be expected to have it. It goes by the ledger's contents and the nodes' leases,
+// and not by any log's base or floor.
 #pragma once
 
 #include <map>
@@ -21,7 +22,7 @@ class MissedChanges {
   void Poll();
 
   // Whether the node has no lease for the key's shard, and has asked for none that it got since a tombstone
-  // was logged there which the ledger has now lost. It takes no node's lock.
+  // was logged there which the ledger now lacks, and which no witness need have. It takes no node's lock.
   bool MayDrop(const Program& node, std::string_view qualified_key);
 
  private:
@@ -30,12 +31,16 @@ class MissedChanges {
     TombstoneId tombstone;
     Time logged;  // On the node's clock.
     bool lost = false;
+    bool witnessed = true;  // Every other node has been in touch with every server ever since.
   };
 
   static std::set<TombstoneId> IdsIn(const ledger::Cell& cell);
+  bool IsInTouch(const Program& node);
 
   Pool& pool_;
   std::set<TombstoneId> logged_;
+  std::set<uint32_t> with_batches_;          // Shards. Witnesses keep all tombstones until the first batch.
+  std::map<int, const Process*> last_seen_;  // By node.
   std::map<const Process*, std::vector<Missed>> missed_;  // By a node's first process.
 };
 

@@ -371,7 +371,7 @@ TEST_P(Disks, PutsNeedNoTombstonesSoonAfterATakeoverOrAReboot) {
   ExpectServed(*holder);
 }
 
-TEST_P(Disks, NoneIsBelievedByALogThatHasLostItsTombstones) {
+TEST_P(Disks, NoneUndoesARemoveThatTheLedgerHasLost) {
   BeginWithOneCopy();
   const LedgerService::Contents before = sim->ledger().contents();
   EXPECT_TRUE(Remove("k").yes);
@@ -379,6 +379,11 @@ TEST_P(Disks, NoneIsBelievedByALogThatHasLostItsTombstones) {
   sim->ReplaceLedger(GetParam() % 4 < 2 ? before : LedgerService::Contents());
   RestartMetas();
   StartFromBackup(*holder);
+  AwaitLease(*holder);
+  EXPECT_TRUE(holder->Doubts(version));  // Its last run was a witness.
+  EXPECT_CODE(Read("k", 0, 30s), kMiss);
+  AcceptTheRiskFor("k");
+  EXPECT_CODE(Read("k", 0, 30s), kMiss);
   ExpectNeverServed(*holder);
 }
 

@@ -46,6 +46,8 @@ TEST_P(Story, AShardThatANodeHadToDropIsRebuilt) {
   Program& sleeper = sim->nodes()[0];
   MakeAbsent(sleeper);
   ASSERT_TRUE(Remove("removed").yes);
+  RestartMetas();  // So that each of these logs a tombstone. They are more than a witness keeps.
+  for (int i = 0; i < 64; ++i) EXPECT_CODE(Remove(std::to_string(i)), kOk);
   sim->ReplaceLedger({});
   sim->RunFor(15s);
 

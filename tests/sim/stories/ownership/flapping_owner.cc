@@ -6,8 +6,16 @@ namespace rangewell::sim {
 TEST_P(Story, AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost) {
   Begin({.metas = 1});
   sim->ledger().loses_read = [] { return true; };
+  int renewals = 0;
+  sim->ledger().fate = [&](const ledger::Transaction& transaction) {
+    renewals += transaction.urgent ? 1 : 0;
+    return LedgerService::Fate();
+  };
   std::vector<const Call*> puts;
   for (int round = 0; round < 4; ++round) {
+    // The cut begins just after a renewal, so that the last one before the lapse is answered in time.
+    Until([&, before = renewals] { return renewals > before; });
+    sim->RunFor(20ms);
     Cut(Owner("k").id(), sim->ledger().place().id);
     sim->RunFor(1900ms);
     puts.push_back(&sim->Put(0, std::to_string(round), 100, 20s));
@@ -16,6 +24,7 @@ TEST_P(Story, AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost) {
     sim->RunFor(1200ms);
   }
   sim->ledger().loses_read = nullptr;
+  sim->ledger().fate = nullptr;
   for (const Call* put : puts) EXPECT_CODE(sim->Await(*put), kOk);
 }
 

@@ -27,6 +27,9 @@ TEST_P(Story, PutsEvictIdleObjectsBeforeThoseInMidRead) {
     reads.push_back(&sim->Read(i, {{std::to_string(i), {{0, kLarge}}}}, 60s));
   }
   sim->RunFor(700ms);
+  // One that must first connect takes longer to reach the node.
+  for (const Call* read : reads)
+    Until([&] { return Latest(read->key).put->data.starts_with(read->pieces[0].memory->Contents(16)); });
   for (int i = 0; i < 20; ++i) {
     sim->Await(sim->Put(0, "new" + std::to_string(i), kLarge));
     sim->RunFor(100ms);

@@ -67,9 +67,8 @@ TEST_P(Story, RepairsAreMadeThoughTheLedgerKeepsStalling) {
   EXPECT_EQ(Holders("k").size(), 2);
 }
 
-// A known issue. When it is fixed this fails, and should then expect two holders.
-TEST_P(Story, RepairsStillWaitWhileTheLedgerIsAwayHalfOfTheTime) {
-  Begin({.metas = 1});
+TEST_P(Story, RepairsAreMadeThoughTheLedgerIsAwayHalfOfTheTime) {
+  Begin({.metas = GetParam() <= 4 ? 1 : 3});
   Put("k");
   sim->Kill(*Holders("k")[0]);
   for (int outage = 0; outage < 5; ++outage) {
@@ -78,7 +77,7 @@ TEST_P(Story, RepairsStillWaitWhileTheLedgerIsAwayHalfOfTheTime) {
     Heal();
     sim->RunFor(4s);
   }
-  EXPECT_EQ(Holders("k").size(), 1);
+  EXPECT_EQ(Holders("k").size(), 2);
 }
 
 // No copy fails. In some runs all fit in the slow node's queue, and in the others no copy waits there for

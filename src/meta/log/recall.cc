@@ -1,0 +1,108 @@
+#include "meta/log/recall.h"
+
+#include <algorithm>
+
+namespace rangewell::meta {
+namespace {
+
+// Stamps of two histories that have gone on apart cannot be compared, so neither's tombstones fit the other.
+bool GoesOnFrom(const LogState& later, const LogState& log) {
+  const wire::Position& end = log.position();
+  return end.term() == 0 || (later.Has(end) && end.epoch() > later.head.forgotten_epoch());
+}
+
+// What a node or a disk must have seen of one lost history, since no tombstone will tell it.
+struct Needs {
+  Stamp synced;
+  std::optional<Stamp> label;  // Without one, no disk is believed.
+};
+
+// `recalled` is null if the mark's tombstones are of no use.
+Needs Recall(const LogState& log, const wire::Mark& mark, wire::RecentTombstones* recalled) {
+  const Stamp floor = wire::StampOf(mark.floor());
+  wire::LogBounds bounds;
+  if (!bounds.ParseFromString(mark.bounds()) || !bounds.has_end()) return {floor, {}};  // An older release's.
+
+  wire::TombstonePlace omitted = bounds.end();
+  if (wire::RecentTombstones recent; recalled != nullptr && !log.Has(omitted.entry()) &&
+                                     recent.ParseFromString(mark.recent()) && recent.has_since()) {
+    omitted = recent.since();
+    *recalled = std::move(recent);
+  }
+  const Stamp lost_until = log.Has(omitted.entry()) ? Stamp() : wire::StampOf(omitted.logged());
+  // Changes have left no tombstones for the nodes that were struck off, and this log may still name them.
+  Stamp struck = wire::StampOf(bounds.unnamed_from());
+  if (struck == wire::StampOf(log.head.unnamed_from())) struck = {};
+
+  Needs needs{floor, {}};
+  if (recalled != nullptr)
+    needs.synced = std::min(floor, std::max({wire::StampOf(bounds.base()), struck, lost_until}));
+  if (bounds.has_oldest_label()) needs.label = std::max(wire::StampOf(bounds.oldest_label()), lost_until);
+  return needs;
+}
+
+}  // namespace
+
+std::string DescribeBounds(const LogState& log) {
+  wire::LogBounds bounds;
+  *bounds.mutable_base() = log.head.base();
+  if (log.head.has_checkpoint()) wire::SetStamp(bounds.mutable_oldest_label(), log.oldest_label());
+  *bounds.mutable_unnamed_from() = log.head.unnamed_from();
+  *bounds.mutable_end() = log.head.end_of_tombstones();
+  return bounds.SerializeAsString();
+}
+
+std::string DescribeRecent(const LogState& log) {
+  wire::RecentTombstones recent;
+  *recent.mutable_since() = log.head.end_of_batches();
+  if (log.last_batch) recent = *log.last_batch;
+  recent.mutable_tombstones()->MergeFrom(log.head.tombstones());
+  return recent.SerializeAsString();
+}
+
+wire::Mark WitnessMarkOf(const LogState& log) {
+  wire::Mark mark = log.DescribePast();
+  *mark.mutable_position() = log.position();
+  *mark.mutable_floor() = log.head.floor();
+  *mark.mutable_views() = log.head.views();
+  for (wire::View& view : *mark.mutable_views()) view.clear_gone();
+  mark.set_bounds(DescribeBounds(log));
+  mark.set_recent(DescribeRecent(log));
+  return mark;
+}
+
+wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire::Mark* const> marks,
+                                            uint64_t epoch) {
+  const Stamp all = StampAt(epoch, kLongAgo);
+  wire::RecentTombstones recalled;
+  std::vector<LogState> histories;
+  Stamp base, oldest_label;
+  for (const wire::Mark* mark : marks) {
+    const auto contains = [&](const LogState& each) { return each.Contains(*mark); };
+    if (contains(log) || std::ranges::any_of(histories, contains)) continue;
+    histories.emplace_back(LogState::Of(*mark)).RaiseFloor(wire::StampOf(mark->floor()));
+    const bool goes_on = histories.size() == 1 && GoesOnFrom(histories.back(), log);
+    const Needs needs = Recall(log, *mark, goes_on ? &recalled : nullptr);
+    base = std::max(base, needs.synced);
+    // Without a checkpoint, this log's own changes have left no tombstones for disks.
+    const bool had_no_disks = !goes_on && !log.head.has_checkpoint();
+    oldest_label = std::max(oldest_label, had_no_disks ? all : needs.label.value_or(all));
+  }
+  if (histories.empty()) return {};
+  log.RaiseBase(base);
+  if (oldest_label < all) log.head.mutable_checkpoint();
+  log.BarLabelsBefore(oldest_label);
+  return recalled;
+}
+
+void AdoptFromOlderRelease(LogState& log) {
+  if (log.head.ends_kept_in() == log.position().term()) return;
+  log.BarLabelsBefore(StampAt(log.head.trusted_from(), kLongAgo));  // Its repairs recalled nothing.
+  if (log.head.tombstones().empty() && log.head.first_batch() == log.head.next_batch()) return;
+  wire::TombstonePlace end;
+  *end.mutable_entry() = log.position();
+  wire::SetStamp(end.mutable_logged(), StampAt(log.position().epoch() + 1, kLongAgo));
+  *log.head.mutable_end_of_batches() = *log.head.mutable_end_of_tombstones() = end;
+}
+
+}  // namespace rangewell::meta

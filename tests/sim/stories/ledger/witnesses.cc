@@ -1,0 +1,153 @@
+// Witnesses keep a log's latest tombstones, so what the ledger loses costs those keys and no others.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class Witnesses : public Story {
+ protected:
+  void PutBoth(uint32_t replicas) {
+    Put("removed", replicas);
+    Put("k", replicas);
+    removed = Latest("removed").version;
+    kept = Latest("k").version;
+  }
+
+  // The first node has both keys, and is absent.
+  void BeginWithASleeper() {
+    Begin({.nodes = 6, .metas = 1, .shards = 1});
+    PutBoth(6);
+    MakeAbsent(first());
+  }
+
+  // The first node has both keys only on its disk, and has failed.
+  void BeginWithAStoppedNode(int nodes) {
+    Begin({.nodes = nodes, .metas = 1, .replicas = 1, .shards = 1, .node_memory = 2 << 20, .drives = 1});
+    for (Medium& medium : first().media) medium.one_write_fails_in = 0;
+    PutBoth(nodes);
+    const auto in_memory = [&] {
+      return first().node->store().Peek(kept) || first().node->store().Peek(removed);
+    };
+    for (int i = 0; i < 100 && in_memory(); ++i, sim->RunFor(100ms)) Put("other " + std::to_string(i), nodes);
+    ASSERT_TRUE(first().Holds(kept) && first().Holds(removed) && !in_memory());
+    sim->RunFor(7s);  // For the label.
+    sim->Kill(first());
+  }
+
+  // After a cold takeover, each of these logs a tombstone.
+  void LogTombstones(int count) {
+    RestartMetas();
+    for (int i = 0; i < count; ++i) EXPECT_CODE(Remove("never put " + std::to_string(i)), kOk);
+  }
+
+  // Even seeds wipe the ledger instead. With the first two the servers go on running.
+  void GoBackTo(LedgerService::Contents backup) {
+    sim->ReplaceLedger(GetParam() % 2 == 0 ? LedgerService::Contents() : std::move(backup));
+    if (GetParam() > 2) RestartMetas();
+    sim->RunFor(40s);
+  }
+
+  void Return() {
+    first().running() ? sim->Resume(first()) : sim->Start(first());
+    sim->RunFor(20s);
+    EXPECT_CODE(Read("removed", 1, 20s), kMiss);
+    EXPECT_FALSE(first().Holds(removed));
+  }
+
+  bool ServesTheOtherKey() { return first().Holds(kept) && !first().Doubts(kept); }
+  Program& first() { return sim->nodes()[0]; }
+
+  Version removed, kept;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Witnesses, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(Witnesses, OneLostWriteCostsAnAbsentNodeOnlyThatKey) {
+  BeginWithASleeper();
+  const LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").yes);
+  for (int times = 0; times < 2; ++times) GoBackTo(before);
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+TEST_P(Witnesses, SoItDoesInALongLogOfWhichTheLedgerHasTheRest) {
+  BeginWithASleeper();
+  LogTombstones(93 + GetParam());  // With one seed, the next tombstone completes a batch.
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").yes);
+  sim->ReplaceLedger(std::move(before));
+  RestartMetas();
+  sim->RunFor(10s);
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+TEST_P(Witnesses, ALostRemoveThatTheyHadNoRoomForIsNotUndone) {
+  BeginWithASleeper();
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").yes);
+  LogTombstones(64);
+  GoBackTo(std::move(before));
+  ExcuseDrop(first(), "k");
+  Return();
+}
+
+TEST_P(Witnesses, NorIsOneThatLeftNoTombstoneForAForgottenNode) {
+  BeginWithASleeper();
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(sim->Forget("absent").ok());
+  sim->RunFor(10s);
+  ASSERT_TRUE(Remove("removed").yes);
+  ASSERT_TRUE(Head("removed").tombstones().empty());
+  GoBackTo(std::move(before));
+  ExcuseDrop(first(), "k");
+  Return();
+}
+
+TEST_P(Witnesses, AStoppedNodesDiskLosesOnlyWhatWasRemoved) {
+  BeginWithAStoppedNode(3);
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").ok());
+  GoBackTo(std::move(before));
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+TEST_P(Witnesses, ItUndoesNoRemoveThatTheyHadNoRoomFor) {
+  BeginWithAStoppedNode(3);
+  // This is a copy. The node runs meanwhile, so none is absent, and the tombstones raise no floor.
+  std::vector<Medium> disks = first().media;
+  sim->Start(first());
+  sim->RunFor(2s);
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").ok());
+  for (int i = 0; i < 64; ++i) sim->Await(sim->Put(0, "again", 100, 30s)), Remove("again");
+  GoBackTo(std::move(before));
+  sim->Kill(first());
+  first().media = std::move(disks);
+  Return();
+}
+
+TEST_P(Witnesses, ARunningServerVouchesForTheDiskOfItsOnlyNode) {
+  BeginWithAStoppedNode(1);
+  sim->ReplaceLedger({});
+  sim->RunFor(GetParam() % 2 == 0 ? 2s : 60s);
+  sim->Start(first());
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+// Its last run may have been the only witness of a remove.
+TEST_P(Witnesses, WithoutThatServerTheDiskIsHeld) {
+  BeginWithAStoppedNode(3);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(20s);
+  sim->Start(first());
+  AcceptTheRiskFor("k");
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+}  // namespace
+}  // namespace rangewell::sim
