@@ -204,6 +204,7 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 }
 
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
+  node.was_long_unheard = loop_.Now() >= UnheardForALeaseAt(node);
   node.channel = &channel;
   node.forgotten = false;
   EndRestartAt(node.address());

@@ -51,6 +51,7 @@ struct NodeInfo {
   Time heartbeat_at = kLongAgo;
   Incarnation stopped_run = 0;  // The last that said goodbye.
   Time down_since = kLongAgo;
+  bool was_long_unheard = false;  // By any server, for a lease, when its stream opened.
   Time back_by =
       kLongAgo;  // If it has said that it is restarting, its replicas are not repaired before this.
   Time restart_began = kLongAgo;

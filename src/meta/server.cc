@@ -38,7 +38,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                          wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
                          [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.config_, self.roster_, [&self] { self.FollowMap(); });
-  self.quotas_.emplace(loop, *self.membership_, self.roster_);
+  self.quotas_.emplace(loop, self.config_.credentials, *self.membership_, self.roster_);
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
                        [&self](NodeId node) { self.HeartbeatSoon(node); });
   return server;
@@ -137,13 +137,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     stats_.denials += request.refusal == wire::DENIED ? 1 : 0;
     return respond(wire::ResponseMessage(request.refusal, request.reason));
   }
-  if (message.has_announcement()) {
-    for (const wire::Announcement::Shard& shard : message.announcement().shards()) {
-      if (message.for_pool() == shards_->polls().pool_id())
-        shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
-    }
-    return respond(wire::ResponseMessage(wire::OK));
-  }
+  if (message.has_announcement()) return TakeAnnouncement(message, respond);
   // A client takes that as it would a server that is down, and turns to the others.
   if (membership_->disowned() && !message.has_node_heartbeat() && peers_.at(peer).node == nullptr)
     return Close(peer, "this server is of another pool");
@@ -196,6 +190,16 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       return respond(
           wire::ResponseMessage(wire::INVALID, "this is a meta server, and that message is for a node"));
   }
+}
+
+void Server::TakeAnnouncement(const wire::Message& message, const Respond& respond) {
+  for (const wire::Announcement::Shard& shard : message.announcement().shards()) {
+    if (message.for_pool() == shards_->polls().pool_id())
+      shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
+  }
+  membership_->ReadQuotas(message.announcement().quotas_revision(), [respond](bool read) {
+    respond(wire::ResponseMessage(read ? wire::OK : wire::RETRY));
+  });
 }
 
 // A client that reads no answers has no more calls read, but those that are under way are answered later.
@@ -524,12 +528,23 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
     if (Shard* shard = shards_->ForKey(loss.key())) shard->TakeLoss(node.id, loss);
   }
-  for (const wire::Uses::Use& use : message.uses().uses()) {
-    if (Shard* shard = shards_->ForKey(use.key())) shard->TakeUse(node.id, use);
-  }
+  if (message.has_uses()) TakeUses(node, message.uses());
   for (const wire::QuotaUses::Use& use : message.quota_uses().uses())
     quotas_->TakeUse(node, use, message.id());
-  if (message.has_uses()) node.pending_uses.SendTo(*node.channel);
+}
+
+void Server::TakeUses(const NodeInfo& node, const wire::Uses& uses) {
+  std::set<NodeId> to_tell = {node.id};
+  for (const wire::Uses::Use& use : uses.uses()) {
+    if (use.for_holder() == 0) {
+      if (Shard* shard = shards_->ForKey(use.key())) shard->TakeUse(node.id, use);
+    } else if (const NodeInfo* holder = roster_.FindIncarnation(use.for_holder());
+               holder != nullptr && holder->up()) {
+      roster_[holder->id].pending_uses.Add(wire::VersionOf(use.version()), use.reads(), std::nullopt);
+      if (!holder->congested()) to_tell.insert(holder->id);
+    }
+  }
+  for (const NodeId id : to_tell) roster_[id].pending_uses.SendTo(*roster_[id].channel);
 }
 
 bool Server::HasInventory(const std::string& key, Incarnation node) {

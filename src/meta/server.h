@@ -69,6 +69,8 @@ class Server {
   void Close(uint64_t peer, const std::string& why);
   void Send(uint64_t peer, uint64_t call, wire::Message message);
   void Handle(uint64_t peer, wire::Request& request);
+  void TakeAnnouncement(const wire::Message& message, const Respond& respond);
+  void TakeUses(const NodeInfo& node, const wire::Uses& uses);
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond,
                     bool map_is_fresh = false);

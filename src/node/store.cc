@@ -144,8 +144,7 @@ bool Store::Prepare(const std::string& key, const Version& version, std::string_
                     const ReplicaSet& replica_set, const Origin& origin) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindComplete(key, version, digest);
-  if (replica == nullptr || replica->stage != Stage::kSealed || ExceedsNewQuota(*replica, origin))
-    return false;
+  if (replica == nullptr || replica->stage != Stage::kSealed) return false;
   replica->stage = Stage::kPrepared;
   replica->replica_set = replica_set;
   replica->set_origin(origin);
@@ -255,7 +254,8 @@ std::vector<Usage> Store::TakeUsage() {
     Replica* replica = FindPublished(versions[i]);
     if (replica == nullptr) continue;
     CountHits(replica->key(), versions[i], replica->unreported_reads);
-    usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0)});
+    usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),
+                     replica->replica_set});
   }
   stats_.memory_hits = std::max(stats_.memory_hits, hits_ - std::min(hits_, stats_.disk_hits));
   return usage;
@@ -317,7 +317,7 @@ void Store::LeavePolicy(Replica& replica) {
 void Store::EnterMemory(Replica& replica, Time now) {
   published_pages_ += replica.pages;
   if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ += replica.pages;
-  if (replica.charge != Charge::kFull) copies_.Add(replica);
+  if (replica.charge != Charge::kFull) AddCopy(replica);
   namespaces_.SetInMemory(replica, true);
   if (replica.charge == Charge::kCopy) yielding_.Add(replica);
   EnterPolicy(replica, now);
@@ -327,7 +327,7 @@ Pin Store::LeaveMemory(Replica& replica) {
   if (replica.published()) {
     published_pages_ -= replica.pages;
     if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ -= replica.pages;
-    copies_.Remove(replica);
+    if (replica.charge != Charge::kFull) RemoveCopy(replica);
     namespaces_.SetInMemory(replica, false);
     yielding_.Remove(replica);
     replica.charge = Charge::kFull;

@@ -49,6 +49,7 @@ struct Usage {
   std::string key;
   Version version;
   uint32_t reads = 0;
+  ReplicaSet replica_set = {};  // A relay knows none.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
@@ -157,8 +158,7 @@ class Store {
   // Each is false, and does nothing, if the version has been taken off the list.
   // Or if the manifest would take its namespace over its share of the memory outside the arena.
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
-  // Or if the replica was written for another key or manifest than those that its owner names. Prepare also
-  // refuses an object that exceeds a quota which has just been lowered.
+  // Or if the replica was written for another key or manifest than those that its owner names.
   bool Prepare(const std::string& key, const Version& version, std::string_view digest,
                const ReplicaSet& replica_set, const Origin& origin);
   bool Publish(const std::string& key, const Version& version, std::string_view digest,
@@ -226,7 +226,12 @@ class Store {
   // What the meta servers say, as in wire::MetaHeartbeat.
   void NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered);
   void ForgetQuota(uint64_t mark);
+  void NoteQuotasRevision(uint64_t revision);
   void NoteDisksInPool() { disks_in_pool_ = true; }
+  // By mark, the revision of the quotas under which a namespace's copies were made. A later lowering makes
+  // them count in full. For the next process, which sets it before it adopts them.
+  std::map<uint64_t, uint64_t> CopiedUnder() const;
+  void SetCopiedUnder(uint64_t mark, uint64_t revision);
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
@@ -298,8 +303,6 @@ class Store {
   using InTheWay = storage::MemoryTier::InTheWay;
   struct Quota {
     uint64_t bytes = 0;
-    uint64_t lowered = 0;
-    Time lowered_at = kLongAgo;
     bool recounting = false;  // Its copies have yet to count in full.
 
     bool IsExceededBy(uint64_t size, const Origin& origin) const {
@@ -336,7 +339,8 @@ class Store {
   Pin Yield(Replica& replica);
   void SetCharge(Replica& replica, Charge charge);  // For one that is published and in memory.
   Replica* FindOversized(uint64_t mark, const Quota& quota) const;
-  bool ExceedsNewQuota(const Replica& replica, const Origin& origin) const;
+  void AddCopy(Replica& replica);
+  void RemoveCopy(const Replica& replica);
   bool MustStay(const Replica& replica) const;
   storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
                                                Kind kind = Kind::kAny);
@@ -380,6 +384,8 @@ class Store {
   storage::AgeOrder yielding_;        // It also has some that have since lost their copies on a drive.
   storage::AgeOrder copies_;          // All in memory that are not charged in full.
   std::map<uint64_t, Quota> quotas_;  // By mark.
+  std::map<uint64_t, uint64_t> copied_under_;
+  uint64_t quotas_revision_ = 0;
   std::atomic<bool> disks_in_pool_ = false;
   storage::FailureLog failures_;
   Expiries expiries_;  // It has every published replica that expires.

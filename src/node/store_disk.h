@@ -43,8 +43,12 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // Before Recover, for kept memory that did not fit. The observer is told if a drive turns out to have it.
   void NoteEvictedAtStart(const Version& version) { evicted_at_start_.insert(version); }
   std::vector<storage::KeptLabel> LabelsToKeep();
-  // Before Recover too. When a replica that is only on a drive was last used.
-  void ExpectAge(uint64_t low_of_version, Time last_used) { kept_ages_[low_of_version] = last_used; }
+  // Before Recover too. What has changed since a replica that is only on a drive was saved.
+  struct Kept {
+    Time last_used;
+    ReplicaSet replica_set;  // Empty unless it has shrunk.
+  };
+  void Expect(uint64_t low_of_version, Kept kept) { kept_[low_of_version] = std::move(kept); }
   void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
   void Disown(const storage::DiskLog& log, uint32_t shard);
   const storage::DiskLog* LogOf(const Version& version) const;  // Null unless it has been saved.
@@ -110,7 +114,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
   std::vector<storage::KeptLabel> kept_labels_;
   std::set<Version> evicted_at_start_;
-  std::map<uint64_t, Time> kept_ages_;
+  std::map<uint64_t, Kept> kept_;
   std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.
 };
 

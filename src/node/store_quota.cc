@@ -14,7 +14,11 @@ void Store::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
   std::lock_guard lock(mutex_);
   Quota& quota = quotas_[mark];
   quota.bytes = bytes;
-  if (lowered != 0 && lowered != quota.lowered) quota = {bytes, lowered, hooks_.now(), /*recounting=*/true};
+  if (const auto copies = copied_under_.find(mark);
+      copies != copied_under_.end() && copies->second < lowered) {
+    copies->second = lowered;
+    quota.recounting = true;
+  }
 }
 
 void Store::ForgetQuota(uint64_t mark) {
@@ -22,12 +26,29 @@ void Store::ForgetQuota(uint64_t mark) {
   quotas_.erase(mark);
 }
 
-// The key's owner may not have read that quota yet. Later it has, and it is this node that may be out of
-// date.
-bool Store::ExceedsNewQuota(const Replica& replica, const Origin& origin) const {
-  const auto quota = quotas_.find(replica.mark());
-  return quota != quotas_.end() && quota->second.IsExceededBy(replica.size, origin) &&
-         hooks_.now() < quota->second.lowered_at + kSilenceLimit;
+void Store::NoteQuotasRevision(uint64_t revision) {
+  std::lock_guard lock(mutex_);
+  quotas_revision_ = std::max(quotas_revision_, revision);
+}
+
+std::map<uint64_t, uint64_t> Store::CopiedUnder() const {
+  std::lock_guard lock(mutex_);
+  return copied_under_;
+}
+
+void Store::SetCopiedUnder(uint64_t mark, uint64_t revision) {
+  std::lock_guard lock(mutex_);
+  copied_under_[mark] = revision;
+}
+
+void Store::AddCopy(Replica& replica) {
+  copies_.Add(replica);
+  copied_under_.emplace(replica.mark(), quotas_revision_);
+}
+
+void Store::RemoveCopy(const Replica& replica) {
+  copies_.Remove(replica);
+  if (copies_.Oldest(replica.mark()) == nullptr) copied_under_.erase(replica.mark());
 }
 
 // It can never fit, so nothing should be evicted to make room for it.
@@ -42,7 +63,7 @@ Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
 
 void Store::SetCharge(Replica& replica, Charge charge) {
   namespaces_.SetCharge(replica, charge);
-  charge == Charge::kFull ? copies_.Remove(replica) : copies_.Add(replica);
+  charge == Charge::kFull ? RemoveCopy(replica) : AddCopy(replica);
   if (charge == Charge::kCopy) yielding_.Add(replica);
   if (InPolicy(replica)) policy_->NoteKind(replica);
   if (replica.outgoing) disk_->tier().NoteCharge(replica);

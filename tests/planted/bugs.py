@@ -328,8 +328,8 @@ BUGS = [
     Bug(
         "a false miss: a member that starts from its disk counts as known before its inventory",
         "src/meta/ownership/tenure.cc",
-        "views_.PlaceOf(node.id) != Views::kMember &&",
-        "",
+        "if (was_silent) NoteKnown",
+        "if (was_silent || views_.PlaceOf(node.id) == Views::kMember) NoteKnown",
     ),
     Bug(
         "an early commit: an inventory's prepared replica goes ahead of its tombstone",
@@ -433,14 +433,38 @@ BUGS = [
     Bug(
         "room: a lower quota leaves what was waived",
         "src/node/store_quota.cc",
-        "/*recounting=*/true",
-        "false",
+        "quota.recounting = true;",
+        "",
     ),
     Bug(
         "room: an object over a new quota is stored",
-        "src/node/store_quota.cc",
-        "lowered_at + kSilenceLimit",
+        "src/meta/placement/quotas.cc",
+        "lowered_at + kTakeoverWait",
         "lowered_at",
+    ),
+    Bug(
+        "room: the pool forgets that it has had disks",
+        "src/meta/ownership/membership.cc",
+        "next.set_has_had_disks(has_had_disks());",
+        "",
+    ),
+    Bug(
+        "room: a stale quota is enforced after a wipe",
+        "src/meta/ownership/membership.cc",
+        "if (node.heartbeat.quotas_revision() >= restored.restored_from()) return false;",
+        "",
+    ),
+    Bug(
+        "a needless repair: a holder that returns makes the set larger",
+        "src/meta/placement/replica_sets.cc",
+        "std::max<size_t>(before.size(), 1)",
+        "entry.origin.replicas",
+    ),
+    Bug(
+        "a false miss: a node that only another server heard counts as long silent",
+        "src/meta/ownership/tenure.cc",
+        "node.was_long_unheard &&",
+        "",
     ),
     Bug(
         "room: others go for what can never fit",

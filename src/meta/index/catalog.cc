@@ -73,12 +73,12 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   copy.drop_sent = false;
   if (state != Copy::kRelay) copy.depth = 0;
   if (state != Copy::kAway) copy.attachment = tenure_.attachments()[node].serial;
+  if (state == Copy::kHeld) copy.failed = copy.reported_gone = false;
   if (before == state) return;
 
   // The standby names a node from when its copy is ordered. If it names one too many, a reader tries another.
   services_.feed.Changed(shard(), entry.key, /*urgent=*/state == Copy::kHeld && before != Copy::kOrdered);
   if (before == Copy::kHeld || state == Copy::kHeld) copy.role = Copy::kKeeps;
-  if (state == Copy::kHeld) copy.failed = copy.reported_gone = false;
 }
 
 bool Catalog::TakesPuts(NodeId node) const {

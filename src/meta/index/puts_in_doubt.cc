@@ -30,6 +30,7 @@ bool Puts::IsComplete(Entry& entry) {
   const size_t domains = CountDomains(holders);
   if (entry.seen_together || entry.origin.replicas == 1) return domains >= entry.wanted();
   if (domains < entry.origin.replicas || std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
+  reconciler_.replica_sets().Complete(entry, holders);
   const auto count = WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial](bool present) {
     if (Entry* asked = catalog_.Find(key, serial)) asked->seen_together |= present;
   });

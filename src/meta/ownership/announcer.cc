@@ -9,17 +9,27 @@ constexpr Duration kHangUpAfter = 1min;
 
 }  // namespace
 
-void Announcer::Tell(const std::string& address, uint32_t shard, const wire::View& view,
-                     io::Callback adopted) {
+wire::Announcement* Announcer::NextCallTo(const std::string& address, io::Callback answered) {
   Peer& peer = peers_[address];
   if (!peer.caller) peer.caller = std::make_unique<wire::Caller>(loop_, credentials_, address);
   peer.last_told = loop_.Now();
-  if (peer.waiting.size() == kMaxShards) return;
-  wire::Announcement::Shard& news = *peer.call.mutable_announcement()->add_shards();
+  if (peer.waiting.size() == kMaxShards) return nullptr;
+  peer.waiting.push_back(std::move(answered));
+  if (!timer_->pending()) timer_->Set(loop_.Now(), [this] { Flush(); });
+  return peer.call.mutable_announcement();
+}
+
+void Announcer::Tell(const std::string& address, uint32_t shard, const wire::View& view,
+                     io::Callback adopted) {
+  wire::Announcement* call = NextCallTo(address, std::move(adopted));
+  if (call == nullptr) return;
+  wire::Announcement::Shard& news = *call->add_shards();
   news.set_index(shard);
   *news.mutable_view() = view;
-  peer.waiting.push_back(std::move(adopted));
-  if (!timer_->pending()) timer_->Set(loop_.Now(), [this] { Flush(); });
+}
+
+void Announcer::TellOfQuotas(const std::string& address, uint64_t revision, io::Callback read) {
+  if (wire::Announcement* call = NextCallTo(address, std::move(read))) call->set_quotas_revision(revision);
 }
 
 void Announcer::Flush() {

@@ -1,5 +1,5 @@
 // Tells other meta servers of this one's views: the standby, so that it can poll, and the servers of earlier
-// views, so that they stop.
+// views, so that they stop. It also tells them of a change of quotas.
 #pragma once
 
 #include <map>
@@ -20,6 +20,8 @@ class Announcer {
   // `adopted` is called only if a server answers at that address. That has then adopted the view, or is
   // another run than the one that any earlier view names.
   void Tell(const std::string& address, uint32_t shard, const wire::View& view, io::Callback adopted);
+  // `read` is called only if the server there has read that revision of the quotas.
+  void TellOfQuotas(const std::string& address, uint64_t revision, io::Callback read);
 
  private:
   struct Peer {
@@ -29,6 +31,7 @@ class Announcer {
     Time last_told;
   };
 
+  wire::Announcement* NextCallTo(const std::string& address, io::Callback answered);  // Null if it is full.
   void Flush();
 
   io::Loop& loop_;

@@ -55,6 +55,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
       certificate_expired_(config.certificate_expired),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
+      roster_(roster),
       gossip_(roster),
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
@@ -200,6 +201,7 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
 
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
+  if (!QuotasAreInDoubt(map_)) quotas_known_at_ = loop_.Now();
   WatchRenewals(page);
   if (const auto wiped = WipedPool()) return Found(stored, *wiped, Ground::kWiped);
   // The ledger has been restored to before `init --replace`.
@@ -234,6 +236,19 @@ bool Membership::MaySettle(const wire::PoolMap& next) const {
   if (loop_.Now() - pool_first_seen_ < kTakeoverWait + kLeaseWait || !reception_.welcome()) return false;
   return !IsProvisional() || (loop_.Now() - kGatherNodesFor >= welcome_since_ && !reception_.disputed() &&
                               std::ranges::none_of(next.members(), &wire::Member::disputes));
+}
+
+// A server that is gone told its nodes of any later revision. One that has started since cannot have heard.
+bool Membership::NodesVouchForQuotas(const wire::PoolMap& restored) const {
+  size_t running_then = 0;
+  size_t witnesses = 0;
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (node.heartbeat.quotas_revision() >= restored.restored_from()) return false;
+    if (node.heartbeat_at + kSilenceLimit <= quotas_known_at_) continue;
+    ++running_then;
+    witnesses += node.up() && node.started < quotas_known_at_ && node.heartbeat.has_quotas_revision() ? 1 : 0;
+  }
+  return witnesses > 0 && 2 * witnesses >= running_then;
 }
 
 // The server takes the ledger as it now is. Each shard's next owner compares its log with the nodes' marks.
@@ -426,19 +441,22 @@ void Membership::Amend(const StoredMap& stored) {
   if (LacksSettingsOf(next, last_with_settings_)) RestoreSettings(next, last_with_settings_);
   restoring_since_ = next.restored_from() != 0 ? std::min(restoring_since_, loop_.Now()) : kNever;
   // Puts wait that long after a wipe anyway. A server that is not back yet is among the departed.
-  if (loop_.Now() - kLeaseWait >= restoring_since_ && next.departed().empty()) EndRestoring(next);
+  if (loop_.Now() - kLeaseWait >= restoring_since_ && (next.departed().empty() || NodesVouchForQuotas(next)))
+    EndRestoring(next);
   if (!next.settled() && MaySettle(next)) {
     next.set_settled(true);
     next.clear_settings_lost();  // It is a new pool, after all.
   }
   next.set_max_domains(std::max<uint32_t>(next.max_domains(), domains_.size()));
+  next.set_has_had_disks(has_had_disks());
   departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   if (next.members_size() > 0) GrantSaferWishes(next);
   if (proposed_quota_ && proposed_quota_->follows() != next.settings().quotas_revision())
     proposed_quota_.reset();
-  if (proposed_quota_) SetQuota(next, proposed_quota_->name_space(), proposed_quota_->bytes());
+  if (proposed_quota_)
+    SetQuota(next, proposed_quota_->name_space(), proposed_quota_->bytes(), loop_.UnixTime() / 1ms);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.
   if (StoredMap::Of(next).cell == stored.cell && HasStampOf(stored, next)) {
@@ -566,6 +584,12 @@ void Membership::Release(uint32_t shard, uint64_t assignment) {
 
 void Membership::ProposeQuota(const wire::QuotaCall& call) {
   proposed_quota_ = call;
+  PollNow();
+}
+
+void Membership::ReadQuotas(uint64_t revision, const std::function<void(bool)>& done) {
+  if (map_.settings().quotas_revision() >= revision) return done(true);
+  AfterNextPoll([this, revision, done](bool) { done(map_.settings().quotas_revision() >= revision); });
   PollNow();
 }
 

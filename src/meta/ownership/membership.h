@@ -70,6 +70,8 @@ class Membership {
 
   // Tries to write it into the map, until the revision that it follows has passed or another is proposed.
   void ProposeQuota(const wire::QuotaCall& call);
+  // Reads the map, unless it has that revision of the quotas, and says whether it has it then.
+  void ReadQuotas(uint64_t revision, const std::function<void(bool)>& done);
 
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
@@ -98,7 +100,7 @@ class Membership {
 
   // Of a node that has been heard from.
   void NoteNode(const wire::NodeHeartbeat& heartbeat);
-  bool has_had_disks() const { return has_had_disks_; }
+  bool has_had_disks() const { return has_had_disks_ || map_.has_had_disks(); }
 
   // For when the ledger shows in some other way that this server has been expelled.
   void StartOver();
@@ -141,6 +143,7 @@ class Membership {
   void Found(const StoredMap& stored, const Identity& pool, Ground ground);
   bool IsProvisional() const { return !map_.settled() && map_.generation() == 0; }
   std::optional<Identity> WipedPool() const;
+  bool NodesVouchForQuotas(const wire::PoolMap& restored) const;
   bool MaySettle(const wire::PoolMap& next) const;
   void DistrustLedger();
   void Adopt(wire::PoolMap map);
@@ -160,6 +163,7 @@ class Membership {
   const std::function<bool()> certificate_expired_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
+  Roster& roster_;
   Gossip gossip_;
   io::Callback on_change_;
 
@@ -195,6 +199,7 @@ class Membership {
 
   wire::PoolMap map_;
   wire::PoolMap last_with_settings_;  // They outlast a wipe.
+  Time quotas_known_at_ = kLongAgo;   // When it last read quotas that were in no doubt.
   std::optional<wire::QuotaCall> proposed_quota_;
   Time restoring_since_ = kNever;
   DepartureClock departures_;

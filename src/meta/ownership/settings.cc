@@ -52,19 +52,21 @@ uint64_t QuotaOf(const wire::PoolMap& map, std::string_view name_space) {
   return found != quotas.end() && found->name_space() == name_space ? found->bytes() : 0;
 }
 
-void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes) {
+bool QuotasAreInDoubt(const wire::PoolMap& map) { return map.restored_from() != 0 || map.settings_lost(); }
+
+void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes, uint64_t least_revision) {
   Settings& settings = *map.mutable_settings();
-  std::map<std::string, uint64_t> quotas = {{name_space, bytes}};
-  for (const Settings::Quota& quota : settings.quotas()) quotas.emplace(quota.name_space(), quota.bytes());
+  settings.set_quotas_revision(std::max(settings.quotas_revision() + 1, least_revision));
+  std::map<std::string, Settings::Quota> quotas;
+  for (const Settings::Quota& quota : settings.quotas()) quotas.emplace(quota.name_space(), quota);
+  Settings::Quota& changed = quotas[name_space];
+  if (changed.bytes() == 0 || bytes < changed.bytes()) changed.set_lowered(settings.quotas_revision());
+  changed.set_name_space(name_space);
+  changed.set_bytes(bytes);
   if (bytes == 0) quotas.erase(name_space);
   settings.clear_quotas();
-  for (const auto& [name, limit] : quotas) {
-    Settings::Quota& quota = *settings.add_quotas();
-    quota.set_name_space(name);
-    quota.set_bytes(limit);
-  }
-  settings.set_quotas_revision(settings.quotas_revision() + 1);
-  if (map.restored_from() == 0 && !map.settings_lost()) return;
+  for (auto& [name, quota] : quotas) *settings.add_quotas() = std::move(quota);
+  if (!QuotasAreInDoubt(map)) return;
   auto& since = *settings.mutable_set_since();
   const auto earlier = std::ranges::find(since, name_space, &Settings::Quota::name_space);
   if (earlier != since.end()) since.erase(earlier);

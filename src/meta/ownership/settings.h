@@ -26,7 +26,9 @@ void GrantSaferWishes(wire::PoolMap& map);
 
 // Quotas are among the settings, but are set by a call. 0 means none.
 uint64_t QuotaOf(const wire::PoolMap& map, std::string_view name_space);
-void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes);
+// With the date as `least_revision`, a ledger that has been restored uses no revision again.
+void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes, uint64_t least_revision = 0);
+bool QuotasAreInDoubt(const wire::PoolMap& map);  // After a wipe, a server may yet bring others.
 
 // For a pool that replaces `earlier`, whose servers keep their say.
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier);

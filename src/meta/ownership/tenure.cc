@@ -108,7 +108,7 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   if (report.from_disk() && !report.has_memory_synced()) {
     // Changes leave tombstones for it, on the roster or not. If it has been silent for a lease, what the
     // index lacks has been a miss already, and no call need wait for its inventory.
-    const bool was_silent = services_.loop.Now() >= views_.began() + kLeaseWait &&
+    const bool was_silent = node.was_long_unheard && services_.loop.Now() >= views_.began() + kLeaseWait &&
                             views_.PlaceOf(node.id) != Views::kMember && !views_.HasResigned(node.id);
     if (was_silent) NoteKnown(node.id);
     return;

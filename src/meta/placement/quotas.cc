@@ -18,8 +18,6 @@ constexpr Duration kPeriod = 500ms;
 constexpr uint64_t kTrimOneIn = 8;
 // The others wait so long for a node that may have older replicas than theirs, or for its answer to a census.
 constexpr Duration kPatience = 100ms;
-// A node that heard of a lower quota any later would count the copies that it has been given since.
-constexpr Duration kJustLowered = 500ms;
 
 }  // namespace
 
@@ -49,48 +47,60 @@ wire::Message Quotas::Answer(const wire::QuotaCall& call) {
     membership_.ProposeQuota(call);
     return wire::ResponseMessage(wire::RETRY, "the quota is being written to the ledger");
   }
+  const auto account = accounts_.find(MarkOfNamespace(call.name_space()));
+  if (call.set() && quota == call.bytes() && account != accounts_.end() && TellOtherServers(account->second))
+    return wire::ResponseMessage(wire::RETRY, "other meta servers have yet to read the quota");
   wire::Message answer = wire::ResponseMessage(wire::OK);
   answer.mutable_response()->set_quota(quota);
   answer.mutable_response()->set_quotas_revision(settings.quotas_revision());
   return answer;
 }
 
+// Each refuses objects by its own map. True while one may still be taking them by a larger quota. One that is
+// silent has read the map by itself in the end, or is no longer confirmed.
+bool Quotas::TellOtherServers(const Account& account) {
+  if (loop_.Now() >= account.lowered_at + kTakeoverWait) return false;
+  const wire::PoolMap& map = membership_.map();
+  const uint64_t revision = map.settings().quotas_revision();
+  std::erase_if(revisions_read_,
+                [&](const auto& read) { return wire::FindMember(map, read.first) == nullptr; });
+  bool awaited = false;
+  for (const wire::Member& member : map.members()) {
+    if (member.id() == membership_.id() || revisions_read_[member.id()] >= account.lowered) continue;
+    awaited = true;
+    announcer_.TellOfQuotas(member.address(), revision, lifetime_.Guard([this, id = member.id(), revision] {
+      revisions_read_[id] = revision;
+    }));
+  }
+  return awaited;
+}
+
 bool Quotas::FollowMap() {
   std::map<uint64_t, Account> before = std::exchange(accounts_, {});
-  const wire::PoolMap::Settings& settings = membership_.map().settings();
   bool changed = false;
-  for (const auto& quota : settings.quotas()) {
+  for (const auto& quota : membership_.map().settings().quotas()) {
     if (!Enforces(quota.name_space()) || membership_.map().restored_from() != 0) continue;
     const uint64_t mark = MarkOfNamespace(quota.name_space());
     accounts_.insert(before.extract(mark));
     Account& account = accounts_[mark];
+    if (std::exchange(account.lowered, quota.lowered()) != quota.lowered()) account.lowered_at = loop_.Now();
     if (std::exchange(account.quota, quota.bytes()) == quota.bytes()) continue;
     changed = true;
-    if (known_ && settings.quotas_revision() > known_->quotas_revision() &&
-        std::ranges::none_of(known_->quotas(), [&](const auto& earlier) {
-          return earlier.name_space() == quota.name_space() && earlier.bytes() <= quota.bytes();
-        })) {
-      account.lowered = settings.quotas_revision();
-      account.lowered_at = loop_.Now();
-    }
     BeginCensus(mark, account);  // What was held before now may have been within the quota of its time.
-  }
-  if (membership_.map().shards().empty() || membership_.map().restored_from() != 0) {
-    known_.reset();
-  } else if (!known_ || known_->quotas_revision() != settings.quotas_revision()) {
-    known_ = settings;
   }
   return changed || !before.empty();
 }
 
 void Quotas::FillHeartbeat(wire::MetaHeartbeat& heartbeat) const {
   heartbeat.set_pool_has_disks(membership_.has_had_disks());
+  heartbeat.set_quotas_revision(membership_.map().settings().quotas_revision());
+  heartbeat.set_quotas_in_doubt(QuotasAreInDoubt(membership_.map()));
   if (accounts_.empty() || !membership_.confirmed()) return;
   for (const auto& [mark, account] : accounts_) {
     wire::MetaHeartbeat::QuotaWatch& watch = *heartbeat.add_quotas();
     watch.set_mark(mark);
     watch.set_bytes(account.quota);
-    if (loop_.Now() < account.lowered_at + kJustLowered) watch.set_lowered(account.lowered);
+    watch.set_lowered(account.lowered);
     watch.set_step(1 + account.quota / kSlackOneIn / roster_.count_up());
   }
 }

@@ -16,6 +16,7 @@
 #include <map>
 #include <set>
 
+#include "meta/ownership/announcer.h"
 #include "meta/ownership/membership.h"
 #include "meta/roster.h"
 
@@ -23,8 +24,11 @@ namespace rangewell::meta {
 
 class Quotas {
  public:
-  Quotas(io::Loop& loop, Membership& membership, Roster& roster)
-      : loop_(loop), membership_(membership), roster_(roster) {}
+  Quotas(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership, Roster& roster)
+      : loop_(loop),
+        membership_(membership),
+        roster_(roster),
+        announcer_(loop, std::move(credentials), membership) {}
 
   wire::Message Answer(const wire::QuotaCall& call);
 
@@ -48,8 +52,8 @@ class Quotas {
   };
   struct Account {
     uint64_t quota = 0;
-    uint64_t lowered = 0;        // As in a QuotaWatch,
-    Time lowered_at = kLongAgo;  // and when.
+    uint64_t lowered = 0;        // As in the map,
+    Time lowered_at = kLongAgo;  // and when this server read that.
     std::map<NodeId, Holder> holders;
     std::set<std::pair<Time, NodeId>> by_victim;
     // Sums over the holders that are not awaited.
@@ -67,6 +71,7 @@ class Quotas {
   };
 
   bool Enforces(std::string_view name_space) const;
+  bool TellOtherServers(const Account& account);
   void Enforce(uint64_t mark, Account& account);
   void Trim(uint64_t mark, Account& account);
   void BeginCensus(uint64_t mark, Account& account);
@@ -75,10 +80,12 @@ class Quotas {
   io::Loop& loop_;
   Membership& membership_;
   Roster& roster_;
-  std::map<uint64_t, Account> accounts_;          // By mark.
-  std::optional<wire::PoolMap::Settings> known_;  // As of the last map, unless that was being restored.
-  uint64_t last_census_ = 0;                      // Of any account.
+  std::map<uint64_t, Account> accounts_;         // By mark.
+  std::map<uint64_t, uint64_t> revisions_read_;  // By member.
+  uint64_t last_census_ = 0;                     // Of any account.
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
+  Announcer announcer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta

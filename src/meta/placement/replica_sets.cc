@@ -1,5 +1,7 @@
 #include "meta/placement/replica_sets.h"
 
+#include <set>
+
 namespace rangewell::meta {
 
 Time GraceEnds(const NodeInfo& node) {
@@ -22,10 +24,22 @@ void ReplicaSets::Update(Entry& entry) {
   const auto evicted = [&](Incarnation member) { return HasEvicted(entry, member); };
   members.erase(std::ranges::remove_if(members, evicted).begin(), members.end());
   for (const Copy& copy : entry.copies) {
-    if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
+    if (copy.state == Copy::kHeld && catalog_.attached(copy.node))
+      Admit(entry, roster_[copy.node], std::max<size_t>(before.size(), 1));
   }
 
   if (std::exchange(entry.holders_out_of_date, false) || members != before) TellHolders(entry, before);
+}
+
+void ReplicaSets::Complete(Entry& entry, const std::vector<NodeInfo*>& holders) {
+  ReplicaSet members;
+  std::set<std::string_view> domains;
+  for (const NodeInfo* holder : holders) {
+    if (members.size() < entry.origin.replicas && domains.insert(holder->heartbeat.domain()).second)
+      members.push_back(holder->incarnation());
+  }
+  if (!std::ranges::is_permutation(members, entry.replica_set))
+    TellHolders(entry, std::exchange(entry.replica_set, members));
 }
 
 // A holder that is down is told when its next inventory shows the old set.
@@ -82,7 +96,7 @@ bool ReplicaSets::MayBeBackSoon(Incarnation member) const {
 }
 
 // A holder that is no member has finished a repair, or has come back after it was replaced.
-void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
+void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder, size_t places) const {
   ReplicaSet& members = entry.replica_set;
   const auto sound = [&](Incarnation member) { return IsSound(entry, member); };
   const auto in_domain_of = [&](const NodeInfo& node) {
@@ -103,7 +117,7 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   };
   if (const auto place = std::ranges::find_if_not(members, needed); place != members.end()) {
     *place = holder.incarnation();
-  } else if (members.size() < entry.origin.replicas) {
+  } else if (members.size() < places) {
     members.push_back(holder.incarnation());
   }
 }

@@ -24,6 +24,7 @@ constexpr size_t kMaxIdleConnections = 16;
 constexpr size_t kReplicasPerSweep = 128;  // Readers wait meanwhile.
 constexpr Duration kBetweenSweeps = 50ms;
 constexpr int kRestPerRoundTrip = 3;
+constexpr Duration kAnswerOverdueAfter = kHeartbeatInterval + 250ms;
 
 // A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
 // So a heartbeat that is known to be younger cannot be a leftover, and may make the node drop everything.
@@ -277,6 +278,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   if (disk_labels_) heartbeat.set_held_replicas(disk_labels_->held_replicas());
   heartbeat.set_held_shards(static_cast<uint32_t>(shards_.CountHolds()));
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
+  heartbeat.set_quotas_revision(trimmer_.revision_witnessed());
   heartbeat.set_choosing(choosing_);
   heartbeat.set_stance_to(link.told.first);
   heartbeat.set_stance(link.told.second);
@@ -714,20 +716,34 @@ std::vector<OwnerLinks::Link*> OwnerLinks::SendLosses() {
   return told;
 }
 
+// If the key's owner is silent, any other server can pass a use on to the rest of the replica set.
 void OwnerLinks::ReportUses() {
+  const auto answers = [&](const Link& link) {
+    return link.channel->last_heard() > loop_.Now() - kAnswerOverdueAfter;
+  };
   std::map<std::string, wire::Message> reports;
+  const Link* detour = nullptr;
   for (const auto& [address, link] : links_) {
-    if (link.answered && !link.heartbeat.shards().empty() && link.channel) reports[address].mutable_uses();
+    if (!link.answered || !link.channel) continue;
+    if (!link.heartbeat.shards().empty()) reports[address].mutable_uses();
+    if (link.heartbeat.clock_ns() != 0 && answers(link)) detour = &link;
   }
-  for (Usage& usage : store_.TakeUsage()) {
-    Link* link = LinkFor(usage.key);
-    if (link == nullptr) continue;
-    wire::Message& report = reports[link->address];
-    if (report.uses().uses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
+  const auto add = [&](const Link& link, const Usage& usage, Incarnation holder) {
+    wire::Message& report = reports[link.address];
+    if (report.uses().uses_size() == kMaxItemsPerReport) link.channel->Send(std::exchange(report, {}));
     wire::Uses::Use& use = *report.mutable_uses()->add_uses();
-    use.set_key(std::move(usage.key));
+    use.set_key(usage.key);
     wire::SetVersion(use.mutable_version(), usage.version);
     use.set_reads(usage.reads);
+    use.set_for_holder(holder);
+  };
+  for (const Usage& usage : store_.TakeUsage()) {
+    const Link* owner = LinkFor(usage.key);
+    if (owner != nullptr) add(*owner, usage, 0);
+    if (detour == nullptr || (owner != nullptr && answers(*owner))) continue;
+    for (const Incarnation holder : usage.replica_set) {
+      if (holder != incarnation_) add(*detour, usage, holder);
+    }
   }
   for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
 }

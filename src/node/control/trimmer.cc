@@ -13,6 +13,9 @@ constexpr Duration kBetweenTurns = 200us;
 
 void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat) {
   if (heartbeat.pool_has_disks()) store_.NoteDisksInPool();
+  store_.NoteQuotasRevision(heartbeat.quotas_revision());
+  if (!heartbeat.quotas_in_doubt())
+    revision_witnessed_ = std::max(revision_witnessed_, heartbeat.quotas_revision());
   // They come in the order of their marks.
   std::erase_if(watches_, [&](const auto& watch) {
     const bool lifted =

@@ -67,8 +67,14 @@ void TellOfDrives(const kept::Header& header, Store::Disk& disk) {
   for (const kept::Header::Label& label : header.labels())
     labels.push_back({label.drive(), label.durable_run(), label.durable_number(), label.frame()});
   disk.ExpectLabels(std::move(labels));
-  for (int i = 0; i < std::min(header.disk_versions_size(), header.disk_last_used_ns_size()); ++i)
-    disk.ExpectAge(header.disk_versions(i), Time(Duration(header.disk_last_used_ns(i))));
+  std::span members(header.disk_set_members().data(), header.disk_set_members().size());
+  for (int i = 0; i < std::min(header.disk_versions_size(), header.disk_last_used_ns_size()); ++i) {
+    const uint8_t size = i < std::ssize(header.disk_set_sizes()) ? header.disk_set_sizes()[i] : 0;
+    const std::span set = members.first(std::min<size_t>(size, members.size()));
+    members = members.subspan(set.size());
+    disk.Expect(header.disk_versions(i),
+                {Time(Duration(header.disk_last_used_ns(i))), {set.begin(), set.end()}});
+  }
 }
 
 void Report(const ReplicaObserver& observer, ReplicaEvent::Kind kind, const Holding& holding) {
@@ -91,6 +97,8 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   }
   store.SetShardCount(header.control().shards_size());
   store.SetIncarnation(header.control().incarnation());
+  for (int i = 0; i < std::min(header.marks_with_copies_size(), header.copied_under_size()); ++i)
+    store.SetCopiedUnder(header.marks_with_copies(i), header.copied_under(i));
   if (store.disk() != nullptr) TellOfDrives(header, *store.disk());
   KeptSlabs slabs = SlabsOf(header, std::span(memory).subspan(1));
 

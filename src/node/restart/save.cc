@@ -87,11 +87,19 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
     failure.set_digest(holding.digest);
   }
   header.set_advertise(advertise);
+  for (const auto& [mark, revision] : store.CopiedUnder()) {
+    header.add_marks_with_copies(mark);
+    header.add_copied_under(revision);
+  }
   if (store.disk() != nullptr) {
     ForEachHolding(store, [&](const Holding& holding) {
       bool in_memory = false;  // Peek would not give one that is held.
       store.Visit(holding.version, [&](const Replica& replica) { in_memory = replica.memory != nullptr; });
       if (in_memory) return;
+      const bool shrunk = holding.replica_set.size() < holding.origin.replicas;
+      header.mutable_disk_set_sizes()->push_back(static_cast<char>(shrunk ? holding.replica_set.size() : 0));
+      if (shrunk)
+        header.mutable_disk_set_members()->Add(holding.replica_set.begin(), holding.replica_set.end());
       header.add_disk_versions(holding.version.low);
       header.add_disk_last_used_ns(holding.last_used.time_since_epoch().count());
     });

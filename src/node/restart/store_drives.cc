@@ -58,8 +58,10 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
 
 void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   auto& [holding, manifest, fragments, id, moved_from, used] = listing;
-  if (const auto age = kept_ages_.find(holding.version.low); age != kept_ages_.end())
-    holding.last_used = age->second;
+  if (const auto kept = kept_.find(holding.version.low); kept != kept_.end()) {
+    holding.last_used = kept->second.last_used;
+    if (!kept->second.replica_set.empty()) holding.replica_set = kept->second.replica_set;
+  }
   holding.last_used = std::min(holding.last_used, Now());
   auto copy = std::make_shared<DiskCopy>(DiskCopy{log, holding.version, std::string(NamespaceOf(holding.key)),
                                                   manifest, storage::ChecksumOf(*manifest),
@@ -85,7 +87,7 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
 std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
   std::lock_guard lock(store_.mutex_);
   evicted_at_start_.clear();
-  kept_ages_ = {};
+  kept_ = {};
   return *std::exchange(recovered_, std::nullopt);
 }
 

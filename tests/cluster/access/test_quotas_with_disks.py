@@ -109,3 +109,11 @@ def test_an_object_over_a_quota_that_has_just_been_set_costs_no_other(start_pool
                 pool.put("large", bytes(2 * SIZE))
             eventually(lambda: not stored(pool, ["large"]))
             assert stored(pool, ["small"])
+
+
+def test_an_object_over_a_quota_that_has_just_been_set_is_refused(start_pool) -> None:
+    cluster = start_pool(nodes=1, replicas=1, metas=3)
+    for name in numbered("tenant", 60):
+        with cluster.connect(name) as pool, contextlib.suppress(ValueError, *TRANSIENT):
+            pool.set_quota(name, SIZE)
+            assert not pool.put("large", bytes(2 * SIZE)), "twice the quota was stored"

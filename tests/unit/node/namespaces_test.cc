@@ -151,23 +151,6 @@ TEST_F(NamespacesTest, ATrimEvictsTheLeastRecentlyUsedAndNeverMoreThanItWasTold)
   EXPECT_EQ(alarms_, 1);
 }
 
-TEST_F(NamespacesTest, AnObjectOverAQuotaThatHasJustBeenSetIsNotStored) {
-  const Manifest::Ptr manifest = Manifest::Make(kSize, std::vector<uint32_t>(Parts(kSize).count()), "");
-  const auto prepare = [&](uint8_t replicas) {
-    const Version version = NewVersion("ours/key", {0, ++puts_});
-    const Pin object = store_.Begin("ours/key", version, kSize);
-    EXPECT_TRUE(store_.Grow(version, *object, kSize) && store_.Seal(version, *object, manifest));
-    Origin origin;
-    origin.replicas = replicas;
-    return store_.Prepare("ours/key", version, manifest->Digest(), {}, origin);
-  };
-  store_.NoteQuota(MarkOfNamespace("ours"), kSize, /*lowered=*/1);
-  EXPECT_TRUE(prepare(1));
-  EXPECT_FALSE(prepare(2));
-  now_ += 5s;  // It may have been lifted since, and the key's owner knows best.
-  EXPECT_TRUE(prepare(2));
-}
-
 TEST_F(NamespacesTest, HitsCountThoughTheirReplicaGoesBeforeTheyAreReported) {
   const std::vector<Version> versions = Put("ours", 3);
   Read(versions);

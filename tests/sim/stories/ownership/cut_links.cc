@@ -18,7 +18,7 @@ TEST_P(Story, APutThatWaitsThroughACutOfTheServersIsStoredOnceItEnds) {
   }
 }
 
-TEST_P(Story, AnObjectThatIsBeingReadStillLosesAReplicaIfItsReadersNodeIsCutOffFromItsOwner) {
+TEST_P(Story, AnObjectThatIsBeingReadKeepsItsReplicasThoughItsReadersNodeIsCutOffFromItsOwner) {
   for (const bool cut : {false, true}) {
     Begin({.nodes = 2, .shards = 1, .node_memory = 4 << 20});
     std::vector<std::string> keys;
@@ -35,7 +35,7 @@ TEST_P(Story, AnObjectThatIsBeingReadStillLosesAReplicaIfItsReadersNodeIsCutOffF
       sim->Put(1, std::to_string(i), kSize, 100ms, /*replicas=*/1);
     }
     const bool whole = std::ranges::all_of(keys, [&](const auto& key) { return Holders(key).size() == 2; });
-    EXPECT_EQ(whole, !cut);
+    EXPECT_TRUE(whole) << cut;
     TearDown();
     sim.reset();
   }

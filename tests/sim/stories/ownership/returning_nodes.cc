@@ -23,7 +23,7 @@ class Returning : public Story {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, Returning, testing::Range(1, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, Returning, testing::Range(1, 13), testing::PrintToStringParamName());
 
 // Another server has heard it throughout, so what it holds has never been a miss.
 TEST_P(Returning, AMemberThatTheOwnerHasNeverListedIsAwaitedWhenItStartsFromItsDisk) {

@@ -164,6 +164,18 @@ TEST_P(Story, AQuotaKeepsTheNewestObjectsThroughFaults) {
   flood();
 }
 
+TEST_P(Story, EveryServerKnowsAQuotaByTheTimeThatItIsAcknowledged) {
+  Begin({.metas = 3});
+  for (uint64_t quota = 12 * kSize; quota > 0; quota -= kSize) {
+    ASSERT_TRUE(SetQuota(*sim, 0, quota, 200ms).ok());
+    for (const Program& meta : sim->metas())
+      EXPECT_EQ(meta::QuotaOf(meta.meta->membership().map(), kNamespace), quota);
+  }
+  sim->Pause(sim->metas()[GetParam() % 3]);
+  EXPECT_TRUE(SetQuota(*sim, 0, kSize / 2, 5s).ok());
+  EXPECT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
+}
+
 TEST_P(Story, NoPutIsRefusedForAQuotaThatHasJustBeenLifted) {
   Begin();
   for (int i = 0; i < 12; ++i) {
@@ -397,7 +409,7 @@ TEST_P(QuotaWithDisks, NorDoSurplusCopiesThatTakeThePlacesOfReplicasOnADisk) {
   ExpectNoMoreEvictions(kMemory / 2);
 }
 
-// On odd seeds the copies go to a node that has not heard of one either. They then wrongly count in full.
+// On odd seeds the copies go to a node that has not heard of one either.
 TEST_P(QuotaWithDisks, NorDoRepairsThoughNoRunningServerHasHeardOfADisk) {
   Begin({.nodes = 2, .shedding = false, .node_memory = kMemory, .drives = 1});
   Fill(20);
@@ -415,14 +427,13 @@ TEST_P(QuotaWithDisks, NorDoRepairsThoughNoRunningServerHasHeardOfADisk) {
   sim->RunFor(3s);
   sim->Kill(sim->nodes()[0]);
   for (Program& meta : sim->metas()) sim->Kill(meta);
-  const bool forgets = GetParam() % 2 == 1;
-  if (forgets) sim->Kill(added), sim->Start(added);
+  if (GetParam() % 2 == 1) sim->Kill(added), sim->Start(added);
   for (Program& meta : sim->metas()) sim->Start(meta);
   sim->RunFor(60s);
   const std::vector<node::Holding> copies = added.node->store().List();
   EXPECT_FALSE(copies.empty());
-  for (const node::Holding& copy : copies) EXPECT_EQ(copy.charge == node::Charge::kFull, forgets);
-  if (!forgets) ExpectNoMoreEvictions(40 * kSize);
+  for (const node::Holding& copy : copies) EXPECT_NE(copy.charge, node::Charge::kFull);
+  ExpectNoMoreEvictions(40 * kSize);
 }
 
 TEST_P(QuotaWithDisks, NorDoReadsThatBringObjectsBackToMemory) {
@@ -450,6 +461,23 @@ TEST_P(QuotaWithDisks, APutAfterADrainEvictsNoMoreThanItAddsButALowerQuotaDoes) 
   LowerQuota(8 * kSize);
   EXPECT_EQ(BytesHeld(*sim), 8 * kSize);
   for (int i = 32; i < 40; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
+}
+
+// On odd seeds the namespace had no quota before.
+TEST_P(QuotaWithDisks, SoDoesOneThatIsLoweredWhileTheNodeIsAway) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Fill(50);
+  if (GetParam() % 2 == 0) LowerQuota(kMemory);
+  Program& added = AddNode(0);
+  Drain(sim->nodes()[0]);
+  sim->RunFor(5s);
+  GetParam() <= 4 ? sim->StopToRestart(added) : sim->Pause(added);
+  sim->RunFor(4s);
+  ASSERT_TRUE(SetQuota(*sim, 0, 8 * kSize).ok());
+  RestartMetas();
+  sim->Resume(added);
+  sim->RunFor(15s);
+  EXPECT_EQ(BytesHeld(*sim), 8 * kSize);
 }
 
 // No drive takes objects this small, so the eighth of memory that is outgoing is all that there is of them.

@@ -1,0 +1,113 @@
+// A replica that was evicted is not made again, whatever else has happened to its replica set.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class NoRepair : public Story {
+ protected:
+  void Begin(PoolShape shape = {.nodes = 5, .shedding = false, .shards = 1}) {
+    Story::Begin(shape);
+    sim->on_replica = [this, check = sim->on_replica](Program& node, const node::ReplicaEvent& event) {
+      if (event.kind == node::ReplicaEvent::kPublished && event.arrival.cause == node::Arrival::kRepair)
+        repaired.insert(event.version);
+      check(node, event);
+    };
+  }
+
+  // Leaves "k" on two nodes, and on the first one only on its disk.
+  void BeginWithAReplicaOnDisk() {
+    Begin({.nodes = 2, .shedding = false, .shards = 1, .node_memory = 2 << 20, .drives = 1});
+    for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
+    Put("k");
+    for (int i = 0; sim->nodes()[0].node->store().Peek(Latest("k").version); ++i, sim->RunFor(100ms)) {
+      ASSERT_LT(i, 100);
+      sim->nodes()[1].node->store().NoteUseElsewhere(Latest("k").version, 0, /*followers=*/0);
+      Put("other " + std::to_string(i));
+    }
+  }
+
+  // All that it has in memory.
+  static void Evict(Program& node) {
+    while (!node.node->store().Trim(MarkOfNamespace(kNamespace), UINT64_MAX, 1)) continue;
+  }
+
+  void ExpectNoMoreRepairs() {
+    repaired.clear();
+    sim->RunFor(20s);
+    EXPECT_FALSE(repaired.contains(Latest("k").version));
+  }
+
+  std::set<Version> repaired;
+};
+
+INSTANTIATE_TEST_SUITE_P(, NoRepair, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(NoRepair, ForAHolderThatWasReplacedAndComesAndGoesAgain) {
+  Begin();
+  Put("k");
+  Program &flapping = *Holders("k")[0], &evicting = *Holders("k")[1];
+  MakeAbsent(flapping);
+  ASSERT_EQ(repaired.size(), 1U);
+  Evict(evicting);
+  sim->RunFor(2s);
+  sim->Resume(flapping);
+  sim->RunFor(5s);
+  sim->Pause(flapping);
+  ExpectNoMoreRepairs();
+}
+
+TEST_P(NoRepair, ForTheEvictionOfAReplicaThatAPutWroteInPlaceOfALostOne) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Program& dying = UntilHalfCommitted("k");
+  const Program* first = Holders("k").at(0);
+  sim->Kill(dying);
+  EXPECT_CODE(sim->Await(put), kOk);
+  const std::vector<Program*> holders = Holders("k");
+  Evict(*holders.at(holders[0] == first ? 1 : 0));
+  ExpectNoMoreRepairs();
+}
+
+// The disk has the set as it was when the replica was saved.
+TEST_P(NoRepair, AfterARestartOfANodeThatHasTheOtherReplicaOnItsDisk) {
+  BeginWithAReplicaOnDisk();
+  Evict(sim->nodes()[1]);
+  ASSERT_EQ(Holders("k").size(), 1U);
+  sim->RunFor(7s);
+  Restart(sim->nodes()[1]);
+  sim->StopToRestart(sim->nodes()[0]);
+  sim->RunFor(2s);
+  RestartMetas();
+  sim->Resume(sim->nodes()[0]);
+  ExpectNoMoreRepairs();
+}
+
+TEST_P(NoRepair, NorDoesAReplicaReturnThatWasFoundDamagedAfterItsDisksLastLabel) {
+  BeginWithAReplicaOnDisk();
+  sim->RunFor(7s);
+  Program& holder = sim->nodes()[0];
+  sim->truth().history().TenuresOf("k").back().damaged_on.insert(holder.first_process);
+  const Process* stopping = holder.process;
+  sim->StopToRestart(holder);
+  sim->RunFor(GetParam() * 50us);
+  ASSERT_EQ(holder.process, stopping);
+  holder.node->store().ReportDamage(Latest("k").version);
+  sim->RunFor(2s);
+  ASSERT_NE(holder.process, stopping);
+  EXPECT_FALSE(holder.node->store().Find(Latest("k").version));
+}
+
+// A known issue. To every process that is left, this is the same as if the node had evicted nothing.
+TEST_P(NoRepair, ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction) {
+  Begin();
+  Put("k");
+  Program& holder = *Holders("k")[0];
+  Evict(holder);
+  sim->Kill(holder, /*lose_power=*/true);
+  sim->RunFor(20s);
+  EXPECT_EQ(repaired.size(), 1U);
+}
+
+}  // namespace
+}  // namespace rangewell::sim
