@@ -164,7 +164,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
-- [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota (open)
+- [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
@@ -217,13 +217,14 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
-- [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner (open)
+- [false-miss-as-an-unlisted-node-restarts.md](bugs/false-miss-as-an-unlisted-node-restarts.md): A false miss as a node that only another server heard starts from its disk
+- [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one
 - [map-guard-repeated-after-a-wipe.md](bugs/map-guard-repeated-after-a-wipe.md): A change to the map landed on a map that its server had never seen
 - [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
-- [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare (open)
+- [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare
 - [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
@@ -236,7 +237,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
 - [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (open)
-- [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk (open)
+- [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
@@ -399,7 +400,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stranger-ends-a-pool.md](bugs/stranger-ends-a-pool.md): One node of another pool can end a healthy pool
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
-- [stray-replica-after-the-faults.md](bugs/stray-replica-after-the-faults.md): A node holds a stray replica long after the last fault (open)
+- [stray-replica-after-the-faults.md](bugs/stray-replica-after-the-faults.md): A node holds a stray replica long after the last fault
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
 - [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
@@ -498,7 +499,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room
 - [put-after-reads-evicted.md](bugs/put-after-reads-evicted.md): After reads, one put evicted beside an idle drive
 - [reads-took-objects-off-a-drive.md](bugs/reads-took-objects-off-a-drive.md): Reads alone took labelled objects off a full drive
-- [quotas-off-after-a-wipe.md](bugs/quotas-off-after-a-wipe.md): No quota is enforced after a wipe while a meta server is gone (open)
+- [quotas-off-after-a-wipe.md](bugs/quotas-off-after-a-wipe.md): No quota is enforced after a wipe while a meta server is gone
 - [no-copies-onto-empty-drives.md](bugs/no-copies-onto-empty-drives.md): Repairs and drains stopped, though the drives were nearly empty
 - [copies-took-all-that-was-saved.md](bugs/copies-took-all-that-was-saved.md): A put beside a drain evicted an object that had not been saved yet
 - [promotion-overwrote-the-drive.md](bugs/promotion-overwrote-the-drive.md): Reads alone evicted objects from a full drive

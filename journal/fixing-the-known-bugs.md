@@ -31,7 +31,7 @@ Every tester found something.
 - The audit, the long run of seeds, fuzzing and `make test-planted` were not run on these fixes. Some new plants were run singly, and several of the last fixes have none.
 - No fix's cost was timed in turns with `217af9ec`, apart from `cold` and a small `slice`.
 - No test runs beside load in CI, and the unsteady tests that [steady-tests.md](steady-tests.md) leaves are unchanged.
-- With other timing, a story gave [a false miss whose cause is not known](bugs/repairs-evict-when-no-disk-is-heard-of.md#still-open).
+- With other timing, a story gave [a false miss](bugs/false-miss-as-an-unlisted-node-restarts.md), which has since been fixed.
 
 ## What went wrong in the work
 

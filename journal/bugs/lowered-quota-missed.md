@@ -1,6 +1,6 @@
 # A node that is away for half a second misses a lowered quota
 
-**This bug is open.** It came with [the rule that a copy costs no object](../quotas-and-disks.md).
+This came with [the rule that a copy costs no object](../quotas-and-disks.md).
 
 **Who found it.** A tester of that fix, a model.
 
@@ -8,6 +8,9 @@
 
 **The cause.** By reading: `Quotas::FillHeartbeat` says that a quota was lowered for only 500 ms.
 
-**The fix to try.** Let a copy record the quota under which it ceased to count, and compare that with the present one.
+**The fix.** Each quota in the map has the revision at which it was set or last lowered. A node notes the revision under which it got a namespace's copies, also in its kept memory, and counts them in full when it hears of a later lowering.
+The half second is gone, and so is the server's comparison of maps, which missed a lowering across a takeover. A revision is at least the date in milliseconds, so that a restored ledger uses none twice.
 
-**The test.** No test yet.
+**An option that was dropped.** A copy could record the size of its quota. But a node cannot tell a namespace with no quota from one whose server it has not heard, so it would miss a first quota.
+
+**The test.** `SoDoesOneThatIsLoweredWhileTheNodeIsAway`.

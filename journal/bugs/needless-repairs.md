@@ -1,13 +1,31 @@
 # A needless repair can cost another object its spare
 
-**This bug is open.**
-
 **Who found it.** The simulator, in runs by models.
 
 **How it showed.** A replica that had been shed or evicted was rebuilt. At `217af9ec` these seeds show it: 1966, 3077322, 4006655, 13001185, 13005098, 13005733, 13008955, 13012732, 14001462, 15010534, 15015601, 15020641, 15023877 and 23002814.
 
-**The cause.** [seeds.md](../seeds.md#what-failed-at-01a94718) has several: a holder returns just before a takeover, a copy keeps its failed mark, a newcomer is shed before it joins the set, or the set names a holder that has shed. Most seeds were not looked into.
+**The causes.** A fixer, a model, replayed them all at that commit, six with prints of the replica set.
 
-**The fix to try.** Turn each cause into a story. The second and the fourth are wrong state, so begin with those.
+| Seeds | Cause | Fix, and its story |
+| --- | --- | --- |
+| 1966, 4006655, 13005733, 13008955, 15010534, 15015601, 15020641, 15023877 | The set grew again after a shed. A holder had returned, or a drain's copy was finished when its source seemed to stay. The next absence or drain was then repaired | Only a put makes the set larger. `ForAHolderThatWasReplacedAndComesAndGoesAgain` |
+| 13005098, 14001462 | A put replaced a dead holder, and the newcomer shed while the dead one still had its place | A put that completes makes its holders the set. `ForTheEvictionOfAReplicaThatAPutWroteInPlaceOfALostOne` |
+| 23002814 | A restart took the set from the disk, as it was before the shed | Kept memory has the sets that have shrunk. `AfterARestartOfANodeThatHasTheOtherReplicaOnItsDisk` |
+| 13001185 | A copy that was committed twice kept its failed mark | Being held always clears it. No story: four tries did not reach it |
+| 3077322 | By the prints, a drain began and a restart ended it between two of the check's reviews. So the check missed a real cause | None. The check is as it was |
+| 13012732 | By the narration, the owner died as two copies were made, and both were evicted before the next owner came | Open, as below |
 
-**The test.** No test yet.
+The three stories failed on all their seeds before. With growth forbidden for just the key in question, five seeds of the first row passed at `217af9ec`, and the other three went on to fail for another key.
+
+**Wrong guesses.** [The first reading](../seeds.md#what-failed-at-01a94718) blamed an early repair after a takeover for 1966, and the check for 13005733.
+
+**The price.** A holder that returns after another has shed is surplus, so its loss is not made good. Kept memory takes a byte more for each replica on a disk, and 8 for each member of a set that has shrunk.
+
+## Still open
+
+An eviction that no live process knows of looks exactly like a loss. A crash likewise brings back the set that a disk has. `ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction` shows the first. These were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| The keeper strikes a spare off the set when it says yes | The spare often stays after all, and its real loss would not be made good. Evictions ask nobody |
+| A node evicts only once the owner has heard | A full node could take no put during a takeover |

@@ -6,10 +6,9 @@
 
 **The cause.** The key's owner judges by its own map, which is up to 250 ms old. [The fix for a lifted quota](put-refused-for-a-lifted-quota.md) looks again only before a refusal. `Store::Trim` then evicts the older objects for one that can never fit.
 
-**The fix.** The namespace's own server tells the nodes of a new quota at once. For 3 s they refuse to prepare an object that exceeds it, so the put starts again until its owner has read the map.
-If one gets in all the same, or was there when the quota was lowered, it is evicted before any other. For that a node keeps its replicas of over 4 KiB in order of size, at about 40 bytes each.
+**The fix.** A lower quota is acknowledged only when every meta server has read it. The namespace's own server asks them to do so at once, and waits up to 2 s for one that is silent.
+If such an object was on its way, or there, when the quota was lowered, it is evicted before any other. For that a node keeps its replicas of over 4 KiB in order of size, at about 40 bytes each.
 
-**An option that was dropped.** Acknowledging a quota only when every server has read it would be certain, but adds up to 1.75 s to each change.
+**The first fix** had nodes refuse such an object for 3 s, but that news could lose its race with the put. It is removed. We had rejected the wait as costing up to 1.75 s, which is true only if nobody asks the servers to read.
 
-**The tests.** `AnObjectOverAQuotaThatHasJustBeenSetIsNotStored`, and the story `NothingIsEvictedForAnObjectThatCanNeverFitItsQuota`.
-On real processes the news can lose its race with the put, so `test_an_object_over_a_quota_that_has_just_been_set_costs_no_other` asserts only that nothing else is lost.
+**The tests.** The stories `EveryServerKnowsAQuotaByTheTimeThatItIsAcknowledged` and `NothingIsEvictedForAnObjectThatCanNeverFitItsQuota`. `test_an_object_over_a_quota_that_has_just_been_set_is_refused` was an expected failure.

@@ -12,14 +12,11 @@
 
 **The test.** `NorDoRepairsThoughNoRunningServerHasHeardOfADisk`. An earlier try with 300 objects on real processes, which looked 3 s after the repairs had begun, saw no eviction.
 
-## Still open
+## The second fix
 
-A node that has started since the last such server stopped does not know. The story's odd seeds record that.
+A node that had started since the last such server stopped did not know. So the pool's map now keeps the fact. The story's odd seeds used to assert the wrong behaviour, and now assert the right one.
 
-[A patch](disks-in-the-map.patch) keeps the fact in the pool's map, and passed that case. It is left out, since its further write and heartbeat gave three other stories new runs, which failed, and there was no time to mend those:
+The first try also sent every node a heartbeat at once. That gave three other stories new runs, which failed, one of them with [a real false miss](false-miss-as-an-unlisted-node-restarts.md).
+The other two met [an emptied disk](disk-left-out-for-two-seconds.md) and a random write error. The extra heartbeat is left out, since the next one comes within a second.
 
-| Story | What happened |
-| --- | --- |
-| `AMemberThatTheOwnerHasNeverListedIsAwaitedWhenItStartsFromItsDisk` | A false miss, just before the node's replica was recovered. The cause is not known |
-| `MayBeLeftOutOfOneStart` | The disk was emptied, probably as [here](disk-left-out-for-two-seconds.md) |
-| `ADrainUsesTheFreeRoomOfDrivesThatNoPutHasUsedLately` | A random write error rested a drive, so the drain had no room. The story does not allow for that |
+A wipe of the ledger still loses the fact, if no running process has heard of a disk. But it then loses the quotas too.
