@@ -227,6 +227,13 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare
 - [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
+- [seen-restore-was-trusted.md](bugs/seen-restore-was-trusted.md): A restored log was trusted by the server that saw the restore
+- [unwitnessed-remove-undone.md](bugs/unwitnessed-remove-undone.md): A wipe undid a remove that no node had witnessed
+- [held-replicas-block-a-drain.md](bugs/held-replicas-block-a-drain.md): A drain of a node with held replicas never ended
+- [late-witness-taken-for-a-fork.md](bugs/late-witness-taken-for-a-fork.md): After a plain wipe, every object was held until an operator acted
+- [forget-dropped-held-replicas.md](bugs/forget-dropped-held-replicas.md): `forget absent` destroyed held replicas
+- [held-replicas-evict-for-a-quota.md](bugs/held-replicas-evict-for-a-quota.md): Held replicas made a quota evict live objects
+- [rollback-ends-a-hold.md](bugs/rollback-ends-a-hold.md): Going back to an older release ended a hold
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
 - [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace
 - [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process

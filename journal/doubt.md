@@ -1,14 +1,14 @@
 # In doubt, neither serve nor destroy
 
-These rules are in the model, in `tests/model/planned.inc`. [Step 2 is in the product](#in-the-product), in a simpler form. The product also has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
+These rules are in the model, in `tests/model/doubt.inc`. [The product has them](#in-the-product) in a simpler form. It also has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
 
 ```sh
-make test-model                                                   # the product's rules, and then the planned ones
-build-model/metadata-model rules 10000000 5000 planned            # a counterexample for each planned rule
-build-model/metadata-model trace 10000098 planned AwaitKeepers    # one of them, told
+make test-model
+build-model/metadata-model rules 10000000 5000            # a counterexample for each of these rules
+build-model/metadata-model trace 10000098 AwaitKeepers    # one of them, told
 ```
 
-Without the word `planned`, each seed runs as it did before. I compared the totals of 200 seeds of each of three kinds.
+The word `earlier` leaves them out, and each seed then runs as it did in `217af9ec`. The model's seeds on other pages need it. Below, "planned" means with these rules, and "the product's rules" without.
 
 ## The problem
 
@@ -102,11 +102,21 @@ The history is about 400 bytes for each shard and attachment, and is parsed only
 
 The testers' scripts for the noticed wipe and for both wrong dates show no harm. The one that recovers from a lost etcd also kills two of three nodes, so its survivor now holds all 60 objects: that is `ExcuseLostKeeper`, below. A copy of it that runs `rangewell forget witnesses` reads all 60.
 
-The product lacks three of the rules:
+`OneWitness` is [only for tombstones](bugs/unwitnessed-remove-undone.md), and `NoticeRestore` [spares a log whose members all report](bugs/seen-restore-was-trusted.md). A witness that comes after the repair [is no fork](bugs/late-witness-taken-for-a-fork.md).
 
-- `OneWitness`. A remove would wait while no node is in touch, though the ledger is sound. `AWipeStillUndoesARemoveThatNoNodeWitnessed` shows the harm.
-- `NoticeRestore`. A restored log is trusted if no mark shows it to be behind, even by a server that saw the restore.
-- A history longer than 16 epochs. Older epochs count as contained, by their numbers. So do all before a mark that has no history: an older release's, or a label's in a pool of over 256 shards.
+### Long histories
+
+A mark has 16 epochs, and older ones counted as contained, by their numbers. The head now also keeps the terms of up to 256 earlier epochs, but only while a node or a disk may be away since. That is at most 2.3 KB.
+After a repair, a node that was last synced in an epoch that nobody remembers is held. `AForkIsNoticedAfterManyTakeovers` shows both.
+
+| Other option | Why not |
+| --- | --- |
+| A longer history in the marks | Every node gets it for every shard at each takeover |
+| Terms that can be verified from a secret of the log's | A backup has the secret too. To tell n random epochs from all others takes space for n |
+| Compare a node's last sync with when the log saw it leave | It misses nodes and disks that the log never knew |
+| Hold, or drop, whatever is older than the 256 | A ledger that flaps can use those up in an hour, and with a sound ledger survivors must be served |
+
+So one overflow is left. In one run, X sleeps through over 272 takeovers, and must be served. In the other, its epoch was lost in a restore that nothing showed, as many takeovers ago, and a wrong date gave the next epochs lower numbers. The pool serves X: `AForkIsStillMissedOnceTheHistoryHasOverflowed`.
 
 ## The runs
 

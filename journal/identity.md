@@ -11,6 +11,8 @@ The source had been added for one case. A clone of a running machine has the ori
 | **Address and seat alone. A new run from another source is admitted once it has answered at its address** | Chosen. What a server observes can delay a node, but never decides who it is. Without that wait, the story `ANodeOnACloneOfARunningMachineIsNoRestart` gives false misses |
 
 A clone is still taken for a restart if it does answer at the address, or comes from the original's source address, or reaches a server that has run for 10 s and still knows nothing of the original: see [clone-before-the-logs.md](bugs/clone-before-the-logs.md).
+The original is then [ousted](bugs/restore-believes-stale-kept-memory.md), and holds its objects when it returns: `ANodeWhoseCloneHasPassedForItsRestartHoldsItsObjects`.
+It can still serve them for the rest of its lease. A real restart gives the pool the same inputs, and there a remove must not wait for that lease.
 
 **Old ledgers and old servers.** A list that names a node twice now gives one node with two runs. The earlier run is truly dead, so it may count towards closing a view, and the node's next view ends all its absences.
 Names still carry the host, since a server of `217af9ec` would otherwise make a twin at every restart. If such an owner feeds two numbers for one node, the standby merges their copies, and does not count that node as known.

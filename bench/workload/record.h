@@ -46,7 +46,7 @@ struct PoolSample {
 
 // A line of a node's replica log.
 struct ReplicaEvent {
-  enum Kind : uint8_t { kPublished, kShed, kEvicted, kDamaged, kDropped, kRecovered };
+  enum Kind : uint8_t { kPublished, kShed, kEvicted, kDamaged, kDropped, kRecovered, kHeld };
 
   double t = 0;
   Kind kind = kPublished;

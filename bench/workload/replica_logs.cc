@@ -12,8 +12,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::array<std::string_view, 6> kEvents = {"published", "shed",    "evicted",
-                                                     "damaged",   "dropped", "recovered"};
+constexpr std::array<std::string_view, 7> kEvents = {"published", "shed",      "evicted", "damaged",
+                                                     "dropped",   "recovered", "held"};
 
 // Gives the lines of a log their times by the node's monotonic clock, since Unix time can step. Another
 // machine's has to be set against Unix time, which is done once, at the run's first line, and after a reboot.

@@ -15,4 +15,4 @@ The original then counted as restarted empty, and got no tombstones.
 
 **The cost.** A node on two networks, or one that advertises a name, joins a new server up to a heartbeat later. Not measured.
 
-**Still open,** by reading, and with no test: a clone still passes for a restart if it answers at the original's address, shares its source address, or meets a server that has had neither a log nor an owner's word for 10 s.
+A clone can still pass for a restart in other ways. The original then [holds its objects](../identity.md).

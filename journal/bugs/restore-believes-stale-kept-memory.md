@@ -7,17 +7,19 @@
 
 **The cause.** `Views::IsOnRoster` took any other run that a repaired log names in the node's seat for an earlier one, as `217af9ec` had taken it for a later one. Nothing said which it was.
 
-**The fix.** The log has the time at which each run began, which is a meta server's date less the uptime in the run's heartbeat. The other run is passed over only if it is known to have begun earlier.
+**The fix.** The log and the marks list the last 64 runs that another has followed in their seat (`meta/log/past.h`). If such an *ousted* run comes back, it holds what it has. So the order of two runs is known without a date, and through a wipe.
 
 | Other option | Why not |
 | --- | --- |
+| Log when each run began, by a meta server's date | The first fix. A wrong date turned the order round, and a wipe lost it |
+| Put the user's id in the seat | Every seat would change at the upgrade, and a clone would not be covered |
 | Compare the node's last sync with the backup's floor | Tried, and undone. A remove that leaves no tombstone does not raise the floor |
 | Take the times from the kernel's clock, which the runs in a seat should share | Tried. The simulator gives each run another origin, as time namespaces do, and half of the stories' seeds failed |
 | Ask whether the backup contains the node's mark | A repair takes the lost marks in, so the next repair would answer wrongly |
 | Have a custodian free a deposit whenever any user asks for it | Any user of the host could then empty a node |
 
-**The test.** `MemoryOfTheRunBeforeIsNotBelievedAfterARestore`, which asserted the opposite before.
+**The test.** `MemoryOfTheRunBeforeIsNotBelievedAfterARestore`, which asserted the opposite before, and `NorAfterAWipe`.
 
-**The cost.** About 10 bytes for each node in a list. A backup that `217af9ec` wrote has no such times, so a node whose earlier run it names drops its kept memory, as it did in that release.
+**The cost.** Up to 256 bytes in each head and mark. An ousted run that returns makes each shard begin a new epoch, since a hold covers only earlier ones.
 
-**What is left.** If the ledger loses all trace of the other user's run, by a wipe or an earlier backup, the memory is believed, as in `217af9ec`. And this order rests on the date: after a restore, two runs are taken the wrong way round if meta servers' dates differed by more than the time between their starts.
+**What is left.** After a wipe or a restore, a run is believed if 64 others have been ousted since, or if an older release ousted it.

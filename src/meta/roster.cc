@@ -11,9 +11,6 @@ namespace {
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
 // One may fail for its object's or its source's sake.
 constexpr int kMaxRepairsFailed = 3;
-constexpr size_t kRunsRemembered = 64;  // Of each node.
-
-using Start = std::pair<Incarnation, int64_t>;
 
 }  // namespace
 
@@ -107,21 +104,7 @@ wire::NodeName NodeInfo::NameOf(Incarnation run) const {
   name.set_seat(heartbeat.seat());
   name.set_incarnation(run);
   name.set_host(host);
-  if (const auto start = std::ranges::find(starts, run, &Start::first); start != starts.end())
-    name.set_started_ns(start->second);
   return name;
-}
-
-void NodeInfo::NoteStart(Incarnation run, int64_t started_ns) {
-  std::erase_if(starts, [&](const Start& start) { return start.first == run; });
-  if (starts.size() == kRunsRemembered) starts.erase(starts.begin());
-  starts.emplace_back(run, started_ns);
-}
-
-bool NodeInfo::IsKnownToFollow(Incarnation run) const {
-  const auto own = std::ranges::find(starts, incarnation(), &Start::first);
-  const auto other = std::ranges::find(starts, run, &Start::first);
-  return own != starts.end() && other != starts.end() && other->second < own->second;
 }
 
 NodeInfo* Roster::Enrol(const wire::NodeName& name) {
@@ -150,8 +133,6 @@ NodeInfo* Roster::Enrol(const wire::NodeHeartbeat& heartbeat, const std::string&
   if (node == nullptr) return nullptr;
   const Duration uptime = std::chrono::microseconds(std::min(heartbeat.uptime_us(), kLongestUptimeMicros));
   node->started = loop_.Now() - uptime;
-  // It has no uptime if its memory was kept under a clock that was further on.
-  if (uptime > 0s) node->NoteStart(heartbeat.incarnation(), (loop_.UnixTime() - uptime).count());
   return node;
 }
 

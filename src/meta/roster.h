@@ -56,8 +56,7 @@ struct NodeInfo {
       kLongAgo;  // If it has said that it is restarting, its replicas are not repaired before this.
   Time restart_began = kLongAgo;
   Time started = kLongAgo;
-  std::vector<std::pair<Incarnation, int64_t>> starts = {};  // Of the runs last heard of, as in a NodeName.
-  bool forgotten = false;                                    // By an operator, since it was last up.
+  bool forgotten = false;  // By an operator, since it was last up.
   bool displaced = false;  // Its address is taken to be another node's, so it is given nothing.
   uint64_t assigned = 0;   // Bytes placed on it that its reports don't show yet.
   double given =
@@ -89,8 +88,6 @@ struct NodeInfo {
   const std::string& address() const { return heartbeat.address(); }
   wire::NodeName Name() const { return NameOf(incarnation()); }
   wire::NodeName NameOf(Incarnation run) const;
-  void NoteStart(Incarnation run, int64_t started_ns);
-  bool IsKnownToFollow(Incarnation run) const;  // Whether its present run began after that one.
 };
 
 class Roster {

@@ -76,10 +76,11 @@ void Node::SayGoodbye() {
 
 void Node::CloseDisks(std::function<void(bool)> done) { owner_links_->CloseDisks(std::move(done)); }
 
+// An empty node has its marks to keep, without which others would hold their objects after a wipe.
 bool Node::SayRestarting() {
-  const bool has_replicas = store_.stats().replicas > 0;
-  has_replicas ? owner_links_->Stop(OwnerLinks::Farewell::kRestarting) : SayGoodbye();
-  return has_replicas;
+  const bool keeps = store_.stats().replicas > 0 || (owner_links_->has_pool() && !store_.draining());
+  keeps ? owner_links_->Stop(OwnerLinks::Farewell::kRestarting) : SayGoodbye();
+  return keeps;
 }
 
 Result<KeptMemory> Node::Save() {

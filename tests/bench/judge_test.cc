@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "common/contents.h"
+#include "workload/replica_logs.h"
 
 namespace rangewell::bench {
 namespace {
@@ -412,6 +413,13 @@ TEST_F(JudgeTest, ASilenceExcusesARepairOnlyIfItIsLongEnough) {
   EXPECT_THAT(Broken(), IsEmpty());
   record_.workload.faults.back().t = 1.2;
   EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+}
+
+TEST_F(JudgeTest, AReplicaThatIsHeldOnADriveHasNotBeenEvicted) {
+  const nlohmann::json line = {{"event", "held"}, {"version", Version{1, 1}.ToString()}};
+  SlowPut(0, 4), Log(1, ReplicaEvent::kShed, 0), LoggedPut(2, 2);
+  Log(1.5, ReadReplicaEvent(line, 0, 0).kind, 1);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
 }
 
 TEST_F(JudgeTest, DamageADropAndAPutThatWasLeftShortEachExcuseARepair) {

@@ -346,13 +346,37 @@ BUGS = [
     Bug(
         "a lost shard: the run that a backup names is taken for a later one",
         "src/meta/ownership/views.cc",
-        "node.IsKnownToFollow(places_[node.id].incarnation)",
+        "IsAmongUnnamed(synced) && synced.epoch < log.head.trusted_from()",
         "false",
     ),
     Bug(
         "a stale run: the run that a backup names is taken for an earlier one",
         "src/meta/ownership/views.cc",
-        "node.IsKnownToFollow(places_[node.id].incarnation)",
+        "IsOusted(log.head, node.incarnation())",
+        "false",
+    ),
+    Bug(
+        "a dead version: a remove needs no witness",
+        "src/meta/log/shard_log.cc",
+        "witnessed_ = witnessed;",
+        "witnessed_ = true;",
+    ),
+    Bug(
+        "a dead version: a log is trusted though the restore was seen",
+        "src/meta/ownership/tenure.cc",
+        "!MayBeBehind(log)",
+        "true",
+    ),
+    Bug(
+        "a dead version: epochs that have left the history go by their numbers",
+        "src/meta/log/past.cc",
+        "entry.epoch() <= LastUnknownEpoch(head)",
+        "entry.epoch() <= head.forgotten_epoch()",
+    ),
+    Bug(
+        "a lost object: held replicas count against a quota",
+        "src/node/control/trimmer.cc",
+        "!store_.leases().holds().any()",
         "true",
     ),
     Bug(

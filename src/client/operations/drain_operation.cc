@@ -147,7 +147,7 @@ void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node, uint64
 
 // A draining node takes nothing new, so once it says that it is empty it stays so.
 void DrainOperation::Follow(const NodeStatus& node) {
-  progress_.replicas_left = node.replicas + node.incoming;
+  const uint64_t left_before = std::exchange(progress_.replicas_left, node.replicas + node.incoming);
   progress_.bytes_left = node.object_bytes;
   progress_.replicas = std::max(progress_.replicas, progress_.replicas_left);
   progress_.bytes = std::max(progress_.bytes, progress_.bytes_left);
@@ -156,6 +156,15 @@ void DrainOperation::Follow(const NodeStatus& node) {
                                    node_, progress_.replicas_left)});
   if (options_.on_progress) options_.on_progress(progress_);
   if (progress_.replicas_left == 0) return End({});
+  if (node.held_shards > 0 && progress_.replicas_left == left_before) {
+    return EndIfItLasts(
+        {Code::kUnavailable,
+         fmt::format(
+             "the drain cannot finish: {0} holds objects that may have been removed, and those cannot be "
+             "copied. Ask again once `rangewell status` says nothing of held objects, or after "
+             "`rangewell forget witnesses`. Or give them up: stop {0} with SIGINT",
+             node_)});
+  }
   if (node.stranded >= progress_.replicas_left) {
     return EndIfItLasts(
         {Code::kUnavailable,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "meta/log/past.h"
 #include "wire/marks.h"
 
 namespace rangewell::meta {
@@ -28,8 +29,16 @@ std::vector<LogState> EndsOf(const LogState& log, std::span<const wire::Mark* co
   return ends;
 }
 
+wire::Gap GapThatNoNodeCloses(uint64_t epoch) {
+  wire::Gap gap;
+  gap.set_epoch(epoch);
+  return gap;
+}
+
 void AwaitMembers(const LogState& end, uint64_t epoch, wire::LogHead& head) {
   const auto& views = end.head.views();
+  if (!views.empty() && std::ranges::none_of(views, &wire::View::size))  // Any node may have come next.
+    *head.add_gaps() = GapThatNoNodeCloses(epoch);
   // A view is known to have counted only if its own epoch, or a later one, has gone on.
   const wire::Position& last = end.position();
   const bool just_logged = !views.empty() && wire::TagOf(*views.rbegin()) == last.term() + last.index();
@@ -45,10 +54,32 @@ void AwaitMembers(const LogState& end, uint64_t epoch, wire::LogHead& head) {
   }
 }
 
-wire::Gap GapThatNoNodeCloses(uint64_t epoch) {
-  wire::Gap gap;
-  gap.set_epoch(epoch);
-  return gap;
+// The epoch from which the log has gone on without the other's last entries, if every change since has left a
+// tombstone that ends the other's versions. So it is when a witness comes after the repair. Otherwise 0.
+uint64_t EpochThatOverrules(const LogState& log, const LogState& other) {
+  uint64_t first = UINT64_MAX;
+  bool remembers_parting = log.head.forgotten_epoch() == 0;
+  for (const wire::Position& last : log.head.history()) {
+    if (other.Has(last)) {
+      remembers_parting = true;
+    } else {
+      first = std::min(first, last.epoch());
+    }
+  }
+  const auto opened_by_then = [&](const wire::Gap& gap) { return gap.members() > 0 && gap.epoch() <= first; };
+  const bool repaired_by_then =
+      log.head.trusted_from() <= first || std::ranges::any_of(log.head.gaps(), opened_by_then);
+  const bool logs_all = repaired_by_then && log.HasUnnamed() && log.head.unnamed_from().epoch() < first;
+  const bool unchanged = log.head.tombstones().empty() && log.head.first_batch() == log.head.next_batch();
+  const bool overrules = remembers_parting && logs_all && (unchanged || other.position().epoch() < first);
+  return overrules && first != UINT64_MAX ? first : 0;
+}
+
+// Once the log has been repaired from these ends.
+uint64_t LastUnknownEpochOf(const LogState& log, std::span<const LogState> ends) {
+  uint64_t forgotten = 0;
+  for (const LogState& end : ends) forgotten = std::max(forgotten, end.head.forgotten_epoch());
+  return forgotten > log.head.forgotten_epoch() ? forgotten : LastUnknownEpoch(log.head);
 }
 
 }  // namespace
@@ -56,20 +87,27 @@ wire::Gap GapThatNoNodeCloses(uint64_t epoch) {
 void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged,
               const wire::Mark* last) {
   const std::vector<LogState> ends = EndsOf(log, marks);
+  const LogState before = log;
   auto& gaps = *log.head.mutable_gaps();
   gaps.Clear();
   for (const LogState& end : ends) {
     for (const wire::Gap& open : end.head.gaps()) (*gaps.Add() = open).clear_has_this_node();
-    if (last == nullptr || end.position().term() != last->position().term())
-      AwaitMembers(end, epoch, log.head);
+    if (last != nullptr && end.position().term() == last->position().term()) continue;
+    const uint64_t overruled = EpochThatOverrules(before, end);
+    AwaitMembers(end, overruled > end.position().epoch() ? overruled : epoch, log.head);
   }
   // If two histories have gone on apart, nothing says which of two changes to a key came first.
   const auto has_every_change = [&](const LogState& end) {
     return std::ranges::all_of(ends, [&](const LogState& other) {
-      return HasChangesOf(end, other) || (unchanged && log.Has(other.position()));
+      return HasChangesOf(end, other) || (unchanged && log.Has(other.position())) ||
+             (end.Has(log.position()) && EpochThatOverrules(before, other) != 0);
     });
   };
   if (std::ranges::none_of(ends, has_every_change)) *gaps.Add() = GapThatNoNodeCloses(epoch);
+  // A node that was last synced so long ago may have followed another history.
+  const uint64_t unknown = LastUnknownEpochOf(log, ends);
+  const auto covers = [&](const wire::Gap& gap) { return gap.members() == 0 && gap.epoch() > unknown; };
+  if (unknown > 0 && std::ranges::none_of(gaps, covers)) *gaps.Add() = GapThatNoNodeCloses(unknown + 1);
 
   std::ranges::stable_sort(gaps, {}, &wire::Gap::epoch);
   if (gaps.size() <= kMaxGaps) return;
@@ -82,10 +120,13 @@ uint64_t DoubtedBefore(const wire::LogHead& head) {
 }
 
 // Held replicas are in no index, so changes leave tombstones for them only as for nodes that nobody can name.
-wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log) {
-  if (wire::StampOf(hold.synced()) < log.base() || !log.HasUnnamed() ||
-      log.head.unnamed_from().epoch() >= hold.before())
-    return wire::Hold::DROP;
+bool AwaitsOperator(const wire::Hold& hold, const LogState& log) {
+  return hold.ousted() || !log.HasUnnamed() || log.head.unnamed_from().epoch() >= hold.before();
+}
+
+wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log, bool risk_accepted) {
+  if (!hold.ousted() && wire::StampOf(hold.synced()) < log.base()) return wire::Hold::DROP;
+  if (AwaitsOperator(hold, log)) return risk_accepted ? wire::Hold::RELEASE : wire::Hold::KEEP;
   if (hold.has_label() && (!log.head.has_checkpoint() || wire::StampOf(hold.label()) < log.oldest_label()))
     return wire::Hold::DROP;
   return hold.synced().epoch() < DoubtedBefore(log.head) ? wire::Hold::KEEP : wire::Hold::RELEASE;

@@ -18,8 +18,9 @@ namespace rangewell::meta {
 // given.
 void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged,
               const wire::Mark* last);
-uint64_t DoubtedBefore(const wire::LogHead& head);  // The epoch of the latest gap, or 0.
-wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log);
+uint64_t DoubtedBefore(const wire::LogHead& head);                 // The epoch of the latest gap, or 0.
+bool AwaitsOperator(const wire::Hold& hold, const LogState& log);  // Whether or not a gap is open.
+wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log, bool risk_accepted);
 const NodeList::Members& LatestMembersOf(const LogState& log);
 
 // Closes gaps, for one tenure.

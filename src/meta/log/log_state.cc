@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "meta/log/past.h"
 #include "meta/log/recall.h"
 
 namespace rangewell::meta {
@@ -69,6 +70,7 @@ wire::Mark LogState::DescribePast() const {
   wire::LogHead past;
   *past.mutable_history() = head.history();
   past.set_forgotten_epoch(head.forgotten_epoch());
+  *past.mutable_ousted_runs() = head.ousted_runs();
   mark.set_history(past.SerializeAsString());
   *mark.mutable_gaps() = head.gaps();
   return mark;
@@ -77,8 +79,7 @@ wire::Mark LogState::DescribePast() const {
 bool LogState::Has(const wire::Position& entry) const {
   if (entry.term() == 0) return true;
   const auto last = std::ranges::find(head.history(), entry.term(), &wire::Position::term);
-  return last != head.history().end() ? last->index() >= entry.index()
-                                      : entry.epoch() <= head.forgotten_epoch();
+  return last != head.history().end() ? last->index() >= entry.index() : MayHaveForgotten(head, entry);
 }
 
 bool LogState::Contains(const wire::Mark& mark) const {
@@ -109,6 +110,7 @@ wire::RecentTombstones LogState::Repair(std::span<const wire::Mark* const> marks
     if (Contains(*mark)) continue;
     const LogState known = Of(*mark);
     std::ranges::for_each(known.head.history(), learn);
+    for (const uint32_t run : known.head.ousted_runs()) Oust(head, run);
     forgotten_epoch = std::max(forgotten_epoch, known.head.forgotten_epoch());
     RaiseFloor(wire::StampOf(mark->floor()));
     // A view that a later epoch's mark lacks was retired. Few nodes still name it, so it could not close
@@ -139,7 +141,7 @@ void LogState::BeginEpoch(uint64_t epoch, uint64_t term) {
   auto& history = *head.mutable_history();
   while (history.size() >= kEpochsRemembered) {
     const auto oldest = std::ranges::min_element(history, {}, &wire::Position::epoch);
-    head.set_forgotten_epoch(std::max(head.forgotten_epoch(), oldest->epoch()));
+    ForgetEpoch(head, *oldest);
     history.erase(oldest);
   }
   wire::Position& first = *history.Add();

@@ -29,7 +29,6 @@ NodeListPtr NodeLists::Parse(const ledger::Cell& cell) {
   for (const wire::NodeName& name : names.nodes()) {
     NodeInfo* node = roster_.Enrol(name);
     if (node == nullptr) return nullptr;
-    if (name.has_started_ns()) node->NoteStart(name.incarnation(), name.started_ns());
     list->members.push_back({node->id, name.incarnation()});
   }
   std::ranges::sort(list->members);

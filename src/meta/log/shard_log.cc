@@ -34,6 +34,10 @@ void ShardLog::WhenCounted(io::Callback done) {
   (amended_ ? awaiting_draft_ : awaiting_entry_).push_back(std::move(done));
 }
 
+void ShardLog::WhenWitnessed(io::Callback done) {
+  WhenCounted([this, done = std::move(done)] { witnessed_ ? done() : awaiting_witness_.push_back(done); });
+}
+
 void ShardLog::DeleteWhenLanded(std::string key) {
   Amend();
   obsolete_.push_back(std::move(key));
@@ -54,11 +58,16 @@ void ShardLog::Append() {
   for (std::string& key : std::exchange(obsolete_, {})) services_.writer.Write({std::move(key)});
 }
 
-void ShardLog::Witnessed() {
+void ShardLog::Count(bool witnessed) {
+  witnessed_ = witnessed;
   counted_ = landed_;
   appending_ = false;
   if (amended_) timer_->Set(services_.loop.Now(), [this] { Append(); });
-  for (const io::Callback& done : std::exchange(awaiting_entry_, {})) done();
+  const std::vector<io::Callback> counted = std::exchange(awaiting_entry_, {});
+  if (witnessed) {
+    for (const io::Callback& done : std::exchange(awaiting_witness_, {})) done();
+  }
+  for (const io::Callback& done : counted) done();
 }
 
 const wire::View* ShardLog::CurrentView(const LogState& log) const {

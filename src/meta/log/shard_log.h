@@ -38,9 +38,11 @@ class ShardLog {
 
   // Gives the draft, for the caller to change at once.
   LogState& Amend();
-  void WhenCounted(io::Callback done);     // All that has been amended so far.
+  void WhenCounted(io::Callback done);  // All that has been amended so far.
+  // The same, but not while no node at all is in touch: nothing would show that the ledger had lost it.
+  void WhenWitnessed(io::Callback done);
   void DeleteWhenLanded(std::string key);  // A cell to which the draft has ceased to refer.
-  void Witnessed();
+  void Count(bool witnessed);
 
   // The view under which this owner grants leases, if that log has one yet.
   const wire::View* CurrentView(const LogState& log) const;
@@ -56,7 +58,8 @@ class ShardLog {
   LogState draft_, landed_, counted_;
   bool amended_ = false;
   bool appending_ = false;
-  std::vector<io::Callback> awaiting_draft_, awaiting_entry_;
+  bool witnessed_ = false;  // Some node has the mark of the entry that counts.
+  std::vector<io::Callback> awaiting_draft_, awaiting_entry_, awaiting_witness_;
   std::vector<std::string> obsolete_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;

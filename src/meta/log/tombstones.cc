@@ -164,7 +164,7 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   wire::SetStamp(tombstone.mutable_stamp(), stamp);
   tombstone.set_of_put(of_put);
   Added(tombstone);
-  log_.WhenCounted(std::move(counted));
+  log_.WhenWitnessed(std::move(counted));
 }
 
 void Tombstones::LogAgain(const wire::RecentTombstones& recalled) {

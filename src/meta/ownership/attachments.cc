@@ -55,13 +55,15 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     news().set_term(log_.term());
     news().set_knows_gaps(true);
     news().set_reset(attachment.state == Attachment::kToReset);
+    news().set_ousted(attachment.state == Attachment::kToReset && attachment.ousted);
     attachment = {.state = Attachment::kAsked,
                   .serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),
                   .listed = attachment.listed,
                   .granted = attachment.granted,
                   .view_held = attachment.view_held,
-                  .broken_off = attachment.broken_off};
+                  .broken_off = attachment.broken_off,
+                  .risk_accepted = attachment.risk_accepted && !attachment.ousted};
   }
   if (attachment.state < Attachment::kReported) return;
   if (attachment.mark_sent < log_.landed().position().index())
@@ -82,7 +84,9 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     AskForInventory(attachment, news());
     attachment.state = Attachment::kListing;
   }
-  const auto verdict = attachment.hold ? VerdictOn(*attachment.hold, log_.draft()) : wire::Hold::KEEP;
+  attachment.risk_accepted &= attachment.hold.has_value();
+  const auto verdict = attachment.hold ? VerdictOn(*attachment.hold, log_.draft(), attachment.risk_accepted)
+                                       : wire::Hold::KEEP;
   if (verdict != wire::Hold::KEEP && (attachment.state == Attachment::kSynced || news().has_list_from())) {
     news().set_verdict(verdict);
     if (verdict == wire::Hold::RELEASE)
@@ -91,6 +95,16 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
   attachment.granted = node.heartbeat_at;
   attachment.state == Attachment::kSynced ? heartbeat.add_leased(log_.shard())
                                           : heartbeat.add_extended(log_.shard());
+}
+
+bool Attachments::AnyAwaitsOperator() const {
+  return std::ranges::any_of(by_node_, [&](const Attachment& each) {
+    return each.hold && AwaitsOperator(*each.hold, log_.draft());
+  });
+}
+
+void Attachments::AcceptRisk() {
+  for (Attachment& each : by_node_) each.risk_accepted |= each.hold.has_value();
 }
 
 void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
@@ -149,7 +163,11 @@ void Attachments::EntryLanded() {
   std::vector<uint64_t> views;
   for (const wire::View& view : log_.landed().head.views()) views.push_back(wire::TagOf(view));
   if (std::exchange(marked_views_, views) != views) views_changed_at_ = log_.landed().position().index();
-  if (!past_.history().empty() && past_.gaps_size() == log_.landed().head.gaps_size()) return;
+  const auto& ousted = log_.landed().head.ousted_runs();
+  if (!past_.history().empty() && past_.gaps_size() == log_.landed().head.gaps_size() &&
+      std::ranges::equal(marked_ousted_, ousted))
+    return;
+  marked_ousted_.assign(ousted.begin(), ousted.end());
   past_ = log_.landed().DescribePast();
   past_changed_at_ = log_.landed().position().index();
 }
@@ -173,6 +191,11 @@ bool Attachments::GatherWitnesses(size_t needed, size_t more) {
     }
   }
   return witnesses >= std::min(needed, reported) && GatherMember();
+}
+
+bool Attachments::HasWitness() const {
+  const uint64_t index = log_.landed().position().index();
+  return std::ranges::any_of(by_node_, [&](const Attachment& each) { return each.mark_held >= index; });
 }
 
 bool Attachments::GatherMember() {

@@ -16,7 +16,8 @@ struct Attachment {
   enum State : uint8_t {
     kDetached,
     kAsked,
-    kToReset,  // It is no longer on the roster, so it must drop the shard before it may join.
+    kToReset,  // Changes have left no tombstones for it, so it must drop or hold the shard before it may
+               // join.
     kReported,
     kListing,
     kSynced,
@@ -49,6 +50,8 @@ struct Attachment {
   uint64_t view_held = 0;
   int broken_off = 0;  // Earlier attachments in a row that ended while it might hold any key.
   bool on_trial = false;
+  bool ousted = false;         // With kToReset: it is to hold the shard.
+  bool risk_accepted = false;  // An operator wants what it holds to be served.
 
   // It could not serve a copy of what was put then.
   bool Holds(Stamp put) const { return hold && put.epoch < hold->before(); }
@@ -84,7 +87,11 @@ class Attachments {
   // Asks up to `more` nodes that have not been asked to take the mark of the entry that has landed. Says
   // whether `needed` of them have it, or all if they are fewer, and a member too if one is in touch.
   bool GatherWitnesses(size_t needed, size_t more);
+  bool HasWitness() const;  // Of the entry that has landed.
   void EntryLanded();
+  // Whether only an operator can release some node's hold, and that order.
+  bool AnyAwaitsOperator() const;
+  void AcceptRisk();
 
  private:
   bool IsMember(const LogState& log, const wire::View& view, const NodeInfo& node) const;
@@ -101,7 +108,8 @@ class Attachments {
   size_t next_witness_ = 0;
   std::vector<uint64_t> marked_views_;  // The tags of those in the entry that has landed,
   uint64_t views_changed_at_ = 1;       // and the index since which they have been the same.
-  wire::Mark past_;                     // The same for its history and its gaps, which only close.
+  wire::Mark past_;                     // The same for its history and its gaps.
+  std::vector<uint32_t> marked_ousted_;
   uint64_t past_changed_at_ = 1;
   std::string bounds_, recent_;      // As in the mark of that entry,
   std::vector<NodeId> first_asked_;  // and the nodes that are sent the latter.

@@ -199,6 +199,7 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
     return Swap(Founding(stored, pool, Ground::kReplace, /*founding=*/0));  // As if by `init`.
   }
 
+  restores_.Found(*stored.map, page.ledger_id);
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
   if (!QuotasAreInDoubt(map_)) quotas_known_at_ = loop_.Now();
@@ -255,6 +256,7 @@ bool Membership::NodesVouchForQuotas(const wire::PoolMap& restored) const {
 void Membership::DistrustLedger() {
   spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
   distrusted_at_ = loop_.Now();
+  restores_.Lost(map_, /*served=*/!logged_.empty());
   map_.Clear();
   revision_ = 0;
   only_dozed_ = false;
@@ -374,10 +376,12 @@ void Membership::Adopt(wire::PoolMap map) {
     listening_since_ = kLongAgo;
   if (map.settled() || map.generation() > 0) last_pool_ = map;
   WarnOfChanges(map_, map);
+  // Its shards' logs must be judged again.
+  const bool restored = map.restores() > map_.restores() && OwnsShards(map_);
   map_ = std::move(map);
   if (map_.has_settings() && !LacksSettingsOf(map_, last_with_settings_)) last_with_settings_ = map_;
   bool member = wire::FindMember(map_, id_) != nullptr;
-  if (joined_ && !member) return StartOver();
+  if (joined_ && (!member || restored)) return StartOver();
   if (!joined_ && member) {
     joined_ = ever_joined_ = true;
     WarnOfUngrantedWishes(map_, wishes_);
@@ -449,6 +453,7 @@ void Membership::Amend(const StoredMap& stored) {
   }
   next.set_max_domains(std::max<uint32_t>(next.max_domains(), domains_.size()));
   next.set_has_had_disks(has_had_disks());
+  restores_.Amend(next);
   departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);

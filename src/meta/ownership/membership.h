@@ -19,6 +19,7 @@
 #include "meta/config.h"
 #include "meta/ownership/gossip.h"
 #include "meta/ownership/reception.h"
+#include "meta/ownership/restore_watch.h"
 #include "meta/ownership/settings.h"
 #include "meta/ownership/steadiness.h"
 #include "meta/ownership/stored_map.h"
@@ -186,6 +187,7 @@ class Membership {
   Time complained_of_logs_ = kLongAgo;
   Time outdone_since_ = kNever;
   Steadiness steadiness_;
+  RestoreWatch restores_;
   Histogram renewal_waits_;
   Time confirmed_since_ = kNever;
   Time in_touch_since_ = kNever;

@@ -14,6 +14,18 @@ constexpr size_t kWitnesses = 3;
 constexpr Duration kRedialTime = 1s;
 constexpr Duration kLookAgainAfter = 50ms;
 
+bool IsOnlyFromDisk(const wire::ShardReport& report) {
+  return report.from_disk() && !report.has_memory_synced();
+}
+
+Stamp MemorySyncedOf(const wire::ShardReport& report) {
+  return wire::StampOf(report.has_memory_synced() ? report.memory_synced() : report.synced());
+}
+
+bool HoldsAllSinceOusted(const wire::ShardReport& report) {
+  return report.hold().ousted() && report.hold().before() > MemorySyncedOf(report).epoch;
+}
+
 }  // namespace
 
 Tenure::Tenure(Services& services, uint32_t shard, uint64_t least_epoch, io::Callback on_places_changed)
@@ -80,12 +92,13 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.emptied_in = report.emptied_in();
       if (phase_ == Phase::kAttaching) {
         reports_[node.id] = report;
-      } else if (log_.draft().Contains(report.mark())) {
-        Admit(node, report);
-        services_.heartbeat_soon(node.id);
-      } else {
-        return false;
+        break;
       }
+      if (!log_.draft().Contains(report.mark())) return false;
+      // A hold covers only what was put in earlier epochs.
+      if (report.mark().position().term() == term() && MustHold(node, report)) return false;
+      Admit(node, report);
+      services_.heartbeat_soon(node.id);
       break;
     default:
       attachment.label = label;
@@ -100,12 +113,17 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   return true;
 }
 
+bool Tenure::MustHold(const NodeInfo& node, const wire::ShardReport& report) const {
+  return !report.empty() && !IsOnlyFromDisk(report) && !HoldsAllSinceOusted(report) &&
+         views_.WasOusted(node, MemorySyncedOf(report));
+}
+
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   views_.NoteMark(node.id, report.mark());
   gaps_.NoteMark(node.incarnation(), report.mark());
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
-  if (report.from_disk() && !report.has_memory_synced()) {
+  if (IsOnlyFromDisk(report)) {
     // Changes leave tombstones for it, on the roster or not. If it has been silent for a lease, what the
     // index lacks has been a miss already, and no call need wait for its inventory.
     const bool was_silent = node.was_long_unheard && services_.loop.Now() >= views_.began() + kLeaseWait &&
@@ -113,9 +131,11 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
     if (was_silent) NoteKnown(node.id);
     return;
   }
-  const Stamp synced = wire::StampOf(report.has_memory_synced() ? report.memory_synced() : report.synced());
-  // Changes have left no tombstones for it.
-  if (!views_.IsOnRoster(node, synced)) attachments_[node.id].state = Attachment::kToReset;
+  if (HoldsAllSinceOusted(report)) return;
+  Attachment& attachment = attachments_[node.id];
+  attachment.ousted = MustHold(node, report);
+  if (attachment.ousted || !views_.IsOnRoster(node, MemorySyncedOf(report)))
+    attachment.state = Attachment::kToReset;
 }
 
 void Tenure::NoteKnown(NodeId node) {
@@ -200,15 +220,27 @@ bool Tenure::HasAwaitedLostMarks(const LogState& log) const {
   });
 }
 
+// Whether the ledger has been restored since the log was written, and a node that could know better is
+// missing.
+bool Tenure::MayBeBehind(const LogState& log) const {
+  if (!found_.log || log.head.restores() >= services_.membership.map().restores()) return false;
+  const auto reported = [&](const NodeList::Member& run) {
+    return reports_.contains(run.node) && services_.roster[run.node].incarnation() == run.incarnation;
+  };
+  return LatestMembersOf(log).empty() || !std::ranges::all_of(log.head.views(), [&](const wire::View& view) {
+           return view.members() != 0 && std::ranges::all_of(log.Nodes(view.members()), reported);
+         });
+}
+
 void Tenure::JudgeLog() {
   LogState log = found_.log.value_or(LogState());
   std::vector<const wire::Mark*> marks;
   for (const auto& [node, report] : reports_) marks.push_back(&report.mark());
   // Not if another owner has repaired the log already.
   if (own_mark_ && LogState::Of(*own_mark_).Has(log.position())) marks.push_back(own_mark_.get());
-  const bool trusted = !found_.damaged && std::ranges::all_of(marks, [&](const wire::Mark* mark) {
-    return log.Contains(*mark);
-  });
+  const bool trusted =
+      !found_.damaged && !MayBeBehind(log) &&
+      std::ranges::all_of(marks, [&](const wire::Mark* mark) { return log.Contains(*mark); });
   const std::shared_ptr<Index>& earlier = services_.standby.IndexOf(shard());
   const bool warm = trusted && IsWholeFor(earlier.get(), log);
 
@@ -226,7 +258,7 @@ void Tenure::JudgeLog() {
                         !log.head.views().empty() && all_reported(*log.head.views().rbegin());
   if (!informed && services_.loop.Now() < listening_since + kGatherNodesFor) return;
   const bool all_up = services_.roster.count_up() == services_.roster.nodes().size();
-  if (!trusted && !all_up && services_.loop.Now() < began_ + kRedialTime) return;
+  if (!trusted && (!all_up || reports_.empty()) && services_.loop.Now() < began_ + kRedialTime) return;
 
   index_ = warm ? earlier : std::make_shared<Index>();
   index_->terms = {warm ? log.position().term() : 0, term()};
@@ -242,6 +274,7 @@ void Tenure::JudgeLog() {
     recalled = log.Repair(marks, epoch());
   }
 
+  log.head.set_restores(services_.membership.map().restores());
   phase_ = Phase::kOpening;
   log_.Begin(std::move(log), [this] {
     phase_ = Phase::kOpen;
@@ -268,7 +301,8 @@ void Tenure::GatherWitnesses() {
   const size_t needed = open() ? kWitnesses : SIZE_MAX;
   const bool ask = now >= more_witnesses_at_;
   if (ask) more_witnesses_at_ = now + kLookAgainAfter;
-  if (attachments_.GatherWitnesses(needed, ask ? needed : 0) && (open() || HeardEveryone())) log_.Witnessed();
+  if (attachments_.GatherWitnesses(needed, ask ? needed : 0) && (open() || HeardEveryone()))
+    log_.Count(attachments_.HasWitness());
 }
 
 }  // namespace rangewell::meta

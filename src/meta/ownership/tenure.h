@@ -55,6 +55,8 @@ class Tenure {
   bool HeardEveryone() const;
   bool IsWholeFor(const Index* index, const LogState& log) const;
   bool HasAwaitedLostMarks(const LogState& log) const;
+  bool MayBeBehind(const LogState& log) const;
+  bool MustHold(const NodeInfo& node, const wire::ShardReport& report) const;
   void JudgeLog();
   void Admit(const NodeInfo& node, const wire::ShardReport& report);
   void NoteKnown(NodeId node);

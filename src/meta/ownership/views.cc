@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/ids.h"
+#include "meta/log/past.h"
 #include "meta/ownership/absences.h"
 #include "wire/absent_nodes.h"
 #include "wire/marks.h"
@@ -101,23 +102,36 @@ void Views::Changed() {
   log_.WhenCounted([this] { Recount(); });
 }
 
+bool Views::IsAmongUnnamed(Stamp synced) const {
+  return log_.draft().HasUnnamed() && synced >= wire::StampOf(log_.draft().head.unnamed_from());
+}
+
+bool Views::WasOusted(const NodeInfo& node, Stamp synced) const {
+  const LogState& log = log_.draft();
+  if (IsOusted(log.head, node.incarnation())) return true;
+  // A log that has been repaired since its last lease may be a backup, which names the run before it.
+  if (IsAmongUnnamed(synced) && synced.epoch < log.head.trusted_from()) return false;
+  return PlaceOf(node.id) != kStranger && places_[node.id].incarnation != node.incarnation() &&
+         !IsLatestRun(log, {node.id, node.incarnation()});
+}
+
+// A run that the log also names in another seat has moved there with its memory.
+void Views::OustEarlierRuns(const NodeList::Members& members, wire::LogHead& head) const {
+  for (const NodeList::Member& member : members) {
+    if (PlaceOf(member.node) == kStranger) continue;
+    const Incarnation earlier = places_[member.node].incarnation;
+    if (earlier != member.incarnation && std::ranges::count(places_, earlier, &Listed::incarnation) == 1)
+      Oust(head, earlier);
+  }
+  for (const NodeList::Member& member : members) Reinstate(head, member.incarnation);
+}
+
 // One that the draft has struck off will soon get no tombstones.
 bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
-  const wire::LogHead& head = log_.draft().head;
-  const bool among_unnamed = log_.draft().HasUnnamed() && synced >= wire::StampOf(head.unnamed_from());
-  // A log that has been repaired since its last lease may be a backup, which names the run before it.
-  if (among_unnamed && synced.epoch < head.trusted_from() && PlaceOf(node.id) != kStranger &&
-      node.IsKnownToFollow(places_[node.id].incarnation))
-    return true;
-  // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
-  if ((node.heartbeat.kept_replicas() > 0 || node.heartbeat.kept_disks()) && PlaceOf(node.id) != kStranger &&
-      places_[node.id].incarnation != node.incarnation() &&
-      !IsLatestRun(log_.draft(), {node.id, node.incarnation()}))
-    return false;
   const auto same_run = [&](const Listed& each) {
     return each.welcome() && each.incarnation == node.incarnation();
   };
-  return (node.id < places_.size() && places_[node.id].welcome()) || among_unnamed ||
+  return (node.id < places_.size() && places_[node.id].welcome()) || IsAmongUnnamed(synced) ||
          std::ranges::any_of(places_, same_run);
 }
 
@@ -188,6 +202,7 @@ bool Views::Propose() {
   EndAbsences(log, services_.lists, [&](NodeId node) {
     return std::ranges::binary_search(members, node, {}, &NodeList::Member::node);
   });
+  OustEarlierRuns(members, log.head);
   wire::View& view = *log.head.add_views();
   *view.mutable_id() = log.position();
   view.set_size(static_cast<uint32_t>(members.size()));
@@ -401,7 +416,8 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
 }
 
 bool Views::Names(const std::string& address) const {
-  if (address == wire::kLostWitnesses) return !log_.draft().head.gaps().empty();
+  if (address == wire::kLostWitnesses)
+    return !log_.draft().head.gaps().empty() || attachments_.AnyAwaitsOperator();
   if (address == wire::kAbsentNodes)
     return !std::ranges::all_of(log_.draft().head.absences(), &wire::LogHead::Absence::forgotten);
   const auto node_there = [&](const NodeInfo& node) {
@@ -417,6 +433,7 @@ bool Views::Names(const std::string& address) const {
 bool Views::Forget(const std::string& address) {
   if (address == wire::kLostWitnesses) {
     if (Names(address)) log_.Amend().head.clear_gaps();
+    attachments_.AcceptRisk();
     return true;
   }
   const bool absent = address == wire::kAbsentNodes;
@@ -469,11 +486,12 @@ bool Views::ForgetUnnamed() {
   };
   if (std::ranges::any_of(services_.roster.nodes(), holds_disks)) return true;
   if (unnamed_ != kAbsent) return true;
-  // So do held replicas, whose nodes are not absent.
-  if (std::ranges::any_of(attachments_.all(), [](const Attachment& each) {
-        return each.state >= Attachment::kReported && each.hold;
-      }))
-    return true;
+  // So do held replicas, whose nodes are not absent. A node connects anew to have them released.
+  const auto holds = [&](const NodeInfo& node) {
+    return services_.roster.HeardOfLate(node) &&
+           (attachments_[node.id].hold || node.heartbeat.held_shards() > 0);
+  };
+  if (std::ranges::any_of(services_.roster.nodes(), holds)) return true;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
     if (attachments_.StateOf(node) >= Attachment::kReported &&
         (PlaceOf(node) == kStranger || IsForgotten(node)))

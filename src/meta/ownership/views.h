@@ -32,6 +32,7 @@ class Views {
   // Of the nodes that a log which could not be trusted may have left out.
   Place place_of_unnamed() const { return unnamed_; }
   bool IsOnRoster(const NodeInfo& node, Stamp synced) const;
+  bool WasOusted(const NodeInfo& node, Stamp synced) const;  // See meta/log/past.h.
   bool HasResigned(NodeId node) const;  // It is absent, but may have been silent for less than a lease.
   // It is absent, but nothing waits for it, and it drops the shard if it returns.
   bool IsForgotten(NodeId node) const { return node < places_.size() && places_[node].forgotten; }
@@ -62,6 +63,8 @@ class Views {
   void Recount();
   void Changed();
   NodeList::Members WantedMembers() const;
+  bool IsAmongUnnamed(Stamp synced) const;
+  void OustEarlierRuns(const NodeList::Members& members, wire::LogHead& head) const;
   bool Propose();
   void Announce(const wire::View& current);
   bool IsBefore(const wire::View& view, uint64_t index) const;

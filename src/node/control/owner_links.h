@@ -40,6 +40,7 @@ class OwnerLinks {
   void Stop(Farewell farewell);
   void CloseDisks(std::function<void(bool)> done);  // As DiskLabels::Close.
   kept::Control Save() const;
+  bool has_pool() const { return shards_.size() > 0; }
 
   void ReportLosses() { SendLosses(); }
   void SweepExpired();

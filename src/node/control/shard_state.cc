@@ -67,14 +67,7 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     offered_view_ = held_view_ = 0;
     synced_at_ = kLongAgo;
     unreported_ = offered_ = false;
-    if (news.reset()) {
-      listed_ = false;
-      hold_.reset();
-      memory_synced_.reset();
-      emptied_in_ = epoch_;
-      view_ = 0;
-      EndLease();
-    }
+    if (news.reset()) Reset(news.ousted());
     report.set_kind(wire::ShardReport::ATTACHED);
     report.set_from_disk(from_disk_);
     if (memory_synced_) wire::SetStamp(report.mutable_memory_synced(), *memory_synced_);
@@ -89,6 +82,21 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     if (hold_ && owner_knows_gaps_) *report.mutable_hold() = *hold_;
   }
   return report;
+}
+
+void ShardState::Reset(bool ousted) {
+  emptied_in_ = epoch_;
+  view_ = 0;
+  EndLease();
+  if (ousted) {
+    hold_.emplace().set_before(epoch_);
+    hold_->set_ousted(true);
+    first_held_ = {};
+    return;
+  }
+  listed_ = false;
+  hold_.reset();
+  memory_synced_.reset();
 }
 
 void ShardState::NoteClaim(uint64_t server, Time until) {

@@ -57,6 +57,7 @@ class ShardState {
   void EndLease() { granted_ = renewed_until_ = kLongAgo; }
 
  private:
+  void Reset(bool ousted);
   void Grant(Time asked);
 
   uint64_t epoch_ = 0;  // The highest that it has accepted.

@@ -95,7 +95,7 @@ void ShardTable::Attach(uint64_t server, const wire::ShardNews& news, Time now, 
   shard.server = attached ? server : 0;
   if (!attached || !news.reset()) return;
   effects.without_relays.insert(news.index());
-  effects.emptied.insert(news.index());
+  (news.ousted() ? effects.newly_held : effects.emptied).insert(news.index());
 }
 
 std::set<uint32_t> ShardTable::StreamClosed(uint64_t server) {

@@ -55,7 +55,8 @@ void Trimmer::Report(uint64_t mark) {
 // nothing. A lease would not show that, since it outlasts the wait for a repair. An owner does not wait to
 // tell a draining node that it has been replaced.
 bool Trimmer::CaughtUp() const {
-  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + kSilenceLimit;
+  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + kSilenceLimit &&
+         !store_.leases().holds().any();
 }
 
 void Trimmer::NoteSync(Time oldest) {

@@ -51,6 +51,7 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
     shard.mutable_hold()->set_before(std::max(shard.hold().before(), label.hold().before()));
     if (label.hold().has_label())
       wire::NoteHeldLabel(*shard.mutable_hold(), wire::StampOf(label.hold().label()));
+    if (label.hold().ousted()) shard.mutable_hold()->set_ousted(true);
   }
   const auto progress = [](const kept::Shard& of) {
     return std::tuple(of.epoch(), of.mark().position().epoch(), of.mark().position().index());

@@ -2,7 +2,8 @@
 //
 // It begins with the 8 bytes "RWKEPT\r\n" and the format's version. Then come the records of kept.proto, each
 // after its length and its CRC32C. These numbers have 4 bytes, little-endian. Every later release must open
-// version 1: tests/unit/node/kept-1 is a sample.
+// version 1: tests/unit/node/kept-1 is a sample. Version 2 is the same, but has holds, which a release that
+// knows only version 1 would ignore.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -17,7 +18,7 @@ namespace rangewell::node {
 
 class IndexWriter {
  public:
-  IndexWriter();
+  explicit IndexWriter(bool with_holds = false);
 
   void Add(const google::protobuf::MessageLite& record);
   Result<io::Descriptor> Finish();

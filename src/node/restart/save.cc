@@ -108,7 +108,8 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
   header.set_slab_bytes(arena.slab_bytes());
   *header.mutable_control() = std::move(control);
 
-  IndexWriter index;  // It gets a descriptor before any slab does.
+  // It gets a descriptor before any slab does.
+  IndexWriter index(std::ranges::any_of(header.control().shards(), &kept::Shard::has_hold));
   KeptMemory memory(1);
   for (storage::Arena::SlabMemory& used : arena.TakeSlabsInUse()) {
     kept::Header::Slab& slab = *header.add_slabs();

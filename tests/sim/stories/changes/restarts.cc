@@ -67,7 +67,6 @@ TEST_P(Restarts, AllAtOnceLoseNothing) {
   if (GetParam() > 4) sim->ReplaceLedger({});
   for (Program& node : sim->nodes()) sim->Start(node), sim->Resume(node);
   sim->RunFor(20s);
-  if (GetParam() > 4) AcceptTheRiskFor("k");  // The empty nodes have kept nothing, not even their marks.
   EXPECT_CODE(Read("k"), kOk);
 }
 

@@ -247,7 +247,6 @@ TEST_P(EmptyLedger, KeptMemoryOutlastsServersThatStartLateOnOne) {
   for (Program& node : sim->nodes()) sim->Start(node), sim->Resume(node);
   sim->RunFor(12s);
   RestartMetas();
-  AcceptTheRiskFor("k");  // The nodes that were empty have kept nothing, not even their marks.
   EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 

@@ -328,7 +328,7 @@ TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded)
   EXPECT_TRUE(Remove("removed").ok());
   Heal();
   sim->RunFor(25s);
-  AcceptTheRiskFor("kept");
+  AcceptTheRiskFor("kept");  // The two that restarted could have been the only witnesses of its remove.
   EXPECT_CODE(Read("kept", 1), kOk);
   EXPECT_CODE(Read("new", 1), kOk);
   EXPECT_CODE(Read("removed", 1), kMiss);

@@ -1,4 +1,6 @@
 // A repaired log vouches for no node that was away, until every node that could know better has been heard.
+#include <unistd.h>
+
 #include "stories/story.h"
 #include "wire/figures.h"
 
@@ -33,6 +35,17 @@ class HeldReplicas : public Story {
     PutOnASleeper();
     LoseAllButTheSleeper();
     ExpectHeld(version);
+  }
+
+  void TakeOver(int times) {
+    for (int i = 0; i < times; ++i) RestartMetas(), sim->RunFor(7s);
+  }
+
+  Status Drain() {
+    std::optional<Status> outcome;
+    sim->Drain(0, *sleeper, 20s, [&](const Status& end) { outcome = end; });
+    Until([&] { return outcome.has_value(); });
+    return outcome.value_or(Status(Code::kTimeout, "the story has ended"));
   }
 
   bool Served(const Version& wanted) const {
@@ -86,7 +99,7 @@ TEST_P(HeldReplicas, AWrongDateUndoesNoRemoveThatIsMadeAfterARestore) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
-  for (int i = 0; i < 4; ++i) RestartMetas(), sim->AwaitServing();
+  TakeOver(4);
   PutOnASleeper();
   LoseAllButTheSleeper(backup);
   ASSERT_TRUE(Remove("k").ok());
@@ -99,7 +112,7 @@ TEST_P(HeldReplicas, NorIfEveryNodeOfTheLostHistoryReturns) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
-  for (int i = 0; i < 4; ++i) RestartMetas(), sim->AwaitServing();
+  TakeOver(4);
   PutOnASleeper();
   sim->Kill(sim->metas()[0]);
   for (Program& node : sim->nodes()) {
@@ -168,20 +181,182 @@ TEST_P(HeldReplicas, ANodeWhoseLeaseRunsHoldsNothingThoughAWitnessDiesWithTheLed
   EXPECT_CODE(Read("k"), kOk);
 }
 
-// A known issue.
-TEST_P(HeldReplicas, AWipeStillUndoesARemoveThatNoNodeWitnessed) {
+// It alone has the last entry. With the later seeds the log is first repaired for an empty node.
+TEST_P(HeldReplicas, AWitnessThatComesAfterTheRepairMakesNoFork) {
+  Begin({.metas = 1, .shards = 1, .dated_epochs = true});
+  Put("k", /*replicas=*/4), Put("other", /*replicas=*/4);
+  Program& late = sim->nodes()[0];
+  for (Program& node : sim->nodes()) {
+    if (&node != &late) sim->Pause(node);
+  }
+  sim->RunFor(20s);
+  sim->Pause(late);
+  if (GetParam() <= 2) sim->Kill(sim->metas()[0]);
+  sim->ReplaceLedger({});
+  sim->RunFor(12s);
+  if (GetParam() > 2) sim->AddNode(), sim->RunFor(20s);
+  for (Program& node : sim->nodes()) {
+    if (&node != &late) sim->Resume(node);
+  }
+  sim->Start(sim->metas()[0]);
+  sim->RunFor(20s);
+  EXPECT_CODE(Remove("k"), kOk);
+  sim->Resume(late);
+  sim->RunFor(20s);
+  EXPECT_FALSE(StatusNamesTheCommand());
+  EXPECT_CODE(Read("other"), kOk);
+  EXPECT_CODE(Read("k"), kMiss);
+}
+
+TEST_P(HeldReplicas, ForgettingTheAbsentAsTheyAreReleasedDropsNone) {
+  BeginWithAHolder();
+  Slow(sleeper->id(), sim->metas()[0].id(), 100ms);
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  for (int i = 0; i < 200 && sleeper->InDoubt(); ++i, sim->RunFor(20ms))
+    EXPECT_TRUE(sim->Forget("absent").ok());
+  Until([&] { return Served(other); });
+}
+
+TEST_P(HeldReplicas, ThoseThatHaveBeenRebuiltCostNoObjectItsPlaceInAQuota) {
+  Begin({.metas = 1, .shards = 1});
+  for (int i = 0; i < 8; ++i) Put(std::to_string(i));
+  sleeper = Holders("0")[0];
+  MakeAbsent(*sleeper);
+  Program& witness = sim->AddNode();
+  sim->RunFor(20s);
+  sim->Kill(witness);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(30s);
+  bool set = false;
+  Client(0).client->SetQuotaAsync(kNamespace, 16 * kSize + kSize / 2, 30s,
+                                  [&](const Status& end) { set = end.ok(); });
+  Until([&] { return set; });
+  sim->Resume(*sleeper);
+  sim->RunFor(15s);
+  EXPECT_TRUE(sleeper->InDoubt());
+  for (const Program& node : sim->nodes()) EXPECT_EQ(node.node ? node.node->stats().evictions : 0, 0U);
+}
+
+TEST_P(HeldReplicas, ARemoveWaitsForANodeToWitnessIt) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   for (Program& node : sim->nodes()) {
     if (!node.paused()) sim->Pause(node);
   }
+  EXPECT_FALSE(Remove("k").ok());
+  EXPECT_FALSE(Remove("k").ok());
+  sim->Resume(NodeOtherThan(*sleeper));
   ASSERT_TRUE(Remove("k").ok());
   sim->Kill(sim->metas()[0]);
   sim->ReplaceLedger({});
   for (Program& node : sim->nodes()) sim->Resume(node);
   sim->Start(sim->metas()[0]);
+  ExpectNotServed(version);
+}
+
+// With the later seeds no server sees it happen, but the copy is in another etcd cluster.
+TEST_P(HeldReplicas, ARestoreThatIsNoticedUndoesNoRemoveWhoseWitnessesHaveRestarted) {
+  Begin({.metas = 1, .shards = 1});
+  sim->ledger().id = 1;
+  PutOnASleeper();
+  const LedgerService::Contents backup = sim->ledger().contents();
+  if (GetParam() == 2) sim->ReplaceLedger({}), sim->RunFor(20s);
+  ASSERT_TRUE(Remove("k").ok());
+  sim->ledger().Close();
+  sim->RunFor(3s);
+  for (Program& node : sim->nodes()) {
+    if (&node != sleeper) Restart(node);
+  }
+  sim->ReplaceLedger(backup);
+  if (GetParam() > 2) RestartMetas(), sim->ledger().id = 2;
+  sim->ledger().Reopen();
+  sim->Resume(*sleeper);
+  ExpectNotServed(version);
+  ExpectStillRemoved();
+}
+
+// The lost history's epoch has a number that the restored log has long passed.
+TEST_P(HeldReplicas, AForkIsNoticedAfterManyTakeovers) {
+  Begin({.metas = 1, .shards = 1});
+  sim->RunFor(2s);
+  const LedgerService::Contents backup = sim->ledger().contents();
+  TakeOver(4);
+  PutOnASleeper();
+  LoseAllButTheSleeper(backup);
+  ASSERT_TRUE(Remove("k").ok());
+  TakeOver(30);
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), sim->RunFor(20s);
+  sim->Resume(*sleeper);
+  ExpectHeld(version);
+  ExpectStillRemoved();
+}
+
+// The later seeds have more than the log remembers.
+TEST_P(HeldReplicas, WithASoundLedgerNoNumberOfTakeoversHoldsAnything) {
+  Begin({.metas = 1, .shards = 1});
+  PutOnASleeper();
+  TakeOver(GetParam() > 2 ? 280 : 30);
+  sim->Resume(*sleeper);
+  Until([&] { return Served(version); });
+  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0U);
+}
+
+// A known issue. To the pool this looks like the story before it.
+TEST_P(HeldReplicas, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
+  Begin({.metas = 1, .shards = 1});
+  sim->RunFor(2s);
+  const LedgerService::Contents backup = sim->ledger().contents();
+  TakeOver(4);
+  PutOnASleeper();
+  LoseAllButTheSleeper(backup);
+  ASSERT_TRUE(Remove("k").ok());
+  TakeOver(280);
+  sim->Resume(*sleeper);
   EXPECT_TRUE(sim->RunUntil([&] { return Served(version); }));
   sim.reset();
+}
+
+// A known issue. The others' marks agree, just as if nothing had happened while they were away.
+TEST_P(HeldReplicas, AWipeStillUndoesARemoveThatOnlyANewcomerWitnessed) {
+  Begin({.metas = 1, .shards = 1});
+  PutOnASleeper();
+  for (Program& node : sim->nodes()) {
+    if (!node.paused()) sim->Pause(node);
+  }
+  sim->RunFor(5s);
+  Program& newcomer = sim->AddNode();
+  ASSERT_TRUE(Remove("k").ok());
+  sim->Kill(sim->metas()[0]), sim->Kill(newcomer);
+  sim->ReplaceLedger({});
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->Start(sim->metas()[0]);
+  EXPECT_TRUE(sim->RunUntil([&] { return Served(version); }));
+  sim.reset();
+}
+
+TEST_P(HeldReplicas, KeptMemoryWithAHoldHasAFormatThatOlderReleasesRefuse) {
+  BeginWithAHolder();
+  for (Program* node : {sleeper, &NodeOtherThan(*sleeper)}) {
+    char format = 0;
+    sim->StopToRestart(*node, [&](node::KeptMemory& memory) {
+      EXPECT_EQ(pread(memory.front().number(), &format, 1, 8), 1);
+    });
+    Until([&] { return node->paused(); });
+    EXPECT_EQ(format, node == sleeper ? 2 : 1);
+  }
+}
+
+TEST_P(HeldReplicas, ADrainOfAHolderSaysWhatIsInItsWay) {
+  BeginWithAHolder();
+  const Status refused = Drain();
+  EXPECT_EQ(refused.code(), Code::kUnavailable);
+  EXPECT_NE(refused.message().find("rangewell forget witnesses"), std::string::npos);
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  Until([&] { return !sleeper->InDoubt(); });
+  EXPECT_CODE(Remove("k"), kOk);  // They have a replica for every node, so they could not be moved.
+  EXPECT_CODE(Remove("other"), kOk);
+  EXPECT_TRUE(Drain().ok());
 }
 
 }  // namespace

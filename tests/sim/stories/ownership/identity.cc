@@ -31,7 +31,8 @@ class Identity : public Story {
     }
   }
 
-  bool KeepsARemovedObjectOfTheRunBefore(bool restore);
+  enum Ledger : uint8_t { kSound, kRestored, kWiped };
+  bool KeepsARemovedObjectOfTheRunBefore(Ledger ledger);
 
   void StopKeepingMemory(Program& node) {
     sim->StopToRestart(node);
@@ -120,7 +121,7 @@ TEST_P(Identity, KeptMemoryIsNotTakenForThatOfTheRunBefore) {
   ExpectFoundAndThenRemoved(keys);
 }
 
-bool Identity::KeepsARemovedObjectOfTheRunBefore(bool restore) {
+bool Identity::KeepsARemovedObjectOfTheRunBefore(Ledger ledger) {
   Begin({.shards = 1});
   Program& node = sim->nodes()[1];
   const std::string key = PutOn(node).at(0);
@@ -144,7 +145,12 @@ bool Identity::KeepsARemovedObjectOfTheRunBefore(bool restore) {
   sim->Kill(Owner(key));
   sim->Kill(node);
   sim->RunFor(20s);
-  if (restore) {  // The backup has the remove.
+  if (ledger == kWiped) {
+    sim->ReplaceLedger({});
+    RestartMetas();
+    sim->RunFor(25s);
+  }
+  if (ledger == kRestored) {  // The backup has the remove.
     const LedgerService::Contents backup = sim->ledger().contents();
     RestartMetas();
     sim->RunFor(20s);
@@ -163,12 +169,14 @@ bool Identity::KeepsARemovedObjectOfTheRunBefore(bool restore) {
 }
 
 TEST_P(Identity, NorIsMemoryOfTheRunBeforeTakenForTheLatest) {
-  EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/false));
+  EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(kSound));
 }
 
 TEST_P(Identity, MemoryOfTheRunBeforeIsNotBelievedAfterARestore) {
-  EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(/*restore=*/true));
+  EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(kRestored));
 }
+
+TEST_P(Identity, NorAfterAWipe) { EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(kWiped)); }
 
 TEST_P(Identity, NorIsTheRunThatABackupNamesTakenForALaterOne) {
   Begin({.dated_epochs = GetParam() % 2 == 0});
@@ -244,6 +252,48 @@ TEST_P(Identity, NorIsItIfItReachesARestartedServerBeforeThatHasReadTheLogs) {
   sim->Kill(clone);
   clone.cloned = false;
   clone.advertise.clear();
+}
+
+// It meets servers that have known nothing of the original for 10 s. With even seeds the ledger is
+// wiped.
+TEST_P(Identity, ANodeWhoseCloneHasPassedForItsRestartHoldsItsObjects) {
+  Begin({.shards = 1});
+  Program& original = sim->nodes()[1];
+  Program& clone = sim->nodes()[2];
+  for (Program* node : {&original, &clone}) {
+    sim->Stop(*node);
+    Until([&] { return !node->running(); });
+    node->cloned = true;
+    node->advertise = original.address;
+  }
+  sim->Start(original);
+  sim->RunFor(3s);
+  const std::vector<std::string> keys = PutOn(original);
+  const Version removed = Latest(keys[0]).version, kept = Latest(keys[1]).version;
+  sim->Pause(original);
+  sim->ledger().Close();
+  RestartMetas();
+  sim->RunFor(12s);
+  sim->Start(clone);
+  sim->RunFor(3s);
+  sim->ledger().Reopen();
+  sim->RunFor(20s);
+  EXPECT_CODE(Remove(keys[0]), kOk);
+  sim->Kill(clone);
+  sim->RunFor(15s);
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), sim->RunFor(20s);
+
+  sim->Resume(original);
+  Until([&] { return original.node->store().leases().CoverAll(original.process->Now()); });
+  EXPECT_FALSE(original.Holds(removed));
+  if (GetParam() > 2) RestartMetas();
+  sim->RunFor(20s);
+  EXPECT_CODE(Read(keys[0]), kMiss);
+  EXPECT_CODE(Read(keys[1]), kMiss);
+  EXPECT_EQ(sim->violations().first(), "");
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  Until([&] { return original.Holds(kept); });
+  sim.reset();  // The operator has brought the removed object back too.
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// Rules that the product does NOT have yet. They are members of World, and run only with the word `planned`.
-// journal/doubt.md has their reasons, and the order in which to build them.
+// The rules for a ledger that may have lost writes. They are members of World, and the word `earlier` leaves them out.
+// journal/doubt.md has their reasons, and where the product departs from them.
 //
 // A replica is served only on proof that it has missed no change. Without proof its node holds it, and offers it
 // again with each heartbeat. No rule reads the date: epochs are ordered only by which of them knew of which.
@@ -18,12 +18,12 @@ static bool Has(const std::vector<Position>& history, Position at) {
 bool Follows(int later, int earlier) {
   return later == earlier || !earlier || std::ranges::count(began_with[later], earlier, &Position::epoch);
 }
-bool Ordered(int a, int b) { return !planned || Follows(a, b) || Follows(b, a) || !On(HoldUnordered); }
+bool Ordered(int a, int b) { return !doubting || Follows(a, b) || Follows(b, a) || !On(HoldUnordered); }
 bool Ends(const Tombstone& t, int key, const Replica& r) { return t.key == key && r.stamp < t.stamp && Ordered(t.stamp.epoch, r.stamp.epoch); }
 // Its key has changed in another history too, and nothing says which came first.
 bool Contested(Meta& m, int key, const Replica& r) {
   const auto& all = m.log.tombstones;
-  return planned && r.state && std::ranges::none_of(all, [&](auto& t) { return Ends(t, key, r); }) &&
+  return doubting && r.state && std::ranges::none_of(all, [&](auto& t) { return Ends(t, key, r); }) &&
          std::ranges::any_of(all, [&](auto& t) { return t.key == key && !Ordered(t.stamp.epoch, r.stamp.epoch); });
 }
 
@@ -44,7 +44,7 @@ bool HoldIfInDoubt(Meta& m, int s) {
   Peer& p = m.peers[s];
   const Inventory& i = p.inventory;
   const bool leased = (On(LeaseRunsNow) ? now : p.reported_at) < i.lease_ends;
-  if (!planned || (leased && On(LeaseVouches)) || Vouches(m.logging ? m.next : m.log, p.id, i.synced_at)) return false;
+  if (!doubting || (leased && On(LeaseVouches)) || Vouches(m.logging ? m.next : m.log, p.id, i.synced_at)) return false;
   p.state = Peer::kAsked, m.witnesses &= ~Bit(p.id);
   ToNode(m, s, {.kind = Message::kAttach, .epoch = m.epoch, .reset = true, .hold = true});
   return true;
@@ -82,7 +82,7 @@ void EndHold(Node& n, const Message& in) {
 
 // An entry's keepers are the nodes that were in touch. One of them witnesses the next entry, if any can. So a log
 // that all its keepers have seen, with no later mark, has lost nothing.
-void FillPlanned(Meta& m, Log& next) {
+void FillForDoubt(Meta& m, Log& next) {
   next.earlier_keepers = next.keepers | (m.phase == Meta::kOpening ? next.earlier_keepers : 0);
   if (const Set reported = InState(m, Peer::kReported)) next.keepers = reported;
   const Set welcome = next.roster & ~next.forgotten;
@@ -93,10 +93,10 @@ void FillPlanned(Meta& m, Log& next) {
   next.whole = &whole_logs.emplace_back(next);
 }
 std::deque<Log> whole_logs;  // Marks point into this. Merge reads only what a real mark would carry.
-bool LacksWitness(Set witnesses) { return planned && On(OneWitness) && !witnesses; }
+bool LacksWitness(Set witnesses) { return doubting && On(OneWitness) && !witnesses; }
 bool LacksKeeper(Meta& m, Set witnesses) {
   const Set in_touch = m.log.keepers & InState(m, Peer::kReported);
-  return planned && On(KeeperWitnesses) && in_touch && !(witnesses & m.log.keepers);
+  return doubting && On(KeeperWitnesses) && in_touch && !(witnesses & m.log.keepers);
 }
 bool HearKeepers(Meta& m, Log& log) {  // Of the nodes whose marks the log contains.
   const Set heard = InState(m, Peer::kReported);
@@ -281,7 +281,7 @@ void GhostOpens(Meta& m) {
 }
 bool ghost_any_excused = false;
 bool GhostOverflowed(Stamp synced) { return synced < ghost_overflow || (ghost_ledger_fault && synced < ghost_beyond_marks); }
-bool MayLoseIfPlanned(const Node& n) {  // An operator's order, an overflow, or a copy of a drive.
+bool MayLoseIfDoubting(const Node& n) {  // An operator's order, an overflow, or a copy of a drive.
   if (n.synced < n.ghost_forgotten || GhostOverflowed(n.synced)) return true;
   if (n.heir_of) return n.disk.ghost_copy || (ghost_given_up & Bit(n.disk.name)) || n.synced < ghost_last_forget;
   return ghost_two_ledgers && n.synced < ghost_last_forget;
