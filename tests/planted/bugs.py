@@ -1164,7 +1164,7 @@ BUGS = [
     Bug(
         "an empty ledger: a quota that is lifted early returns",
         "src/meta/ownership/settings.cc",
-        "map.restored_from() == 0 && !map.settings_lost()",
+        "!QuotasAreInDoubt(map)",
         "map.restored_from() == 0",
     ),
     Bug(
