@@ -870,8 +870,8 @@ BUGS = [
     Bug(
         "the log: a node that is not on the roster keeps its replicas",
         "src/meta/ownership/tenure.cc",
-        "if (!views_.IsOnRoster(node, synced))",
-        "if (false)",
+        "!views_.IsOnRoster(node, MemorySyncedOf(report))",
+        "false",
     ),
     Bug(
         "the log: a standby that it does not name takes over warm",

@@ -323,6 +323,8 @@ TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded)
   for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
   for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
   sim->ReplaceLedger({});
+  Until([&] { return sim->Map().pool_id() != 0; });
+  RestartMetas();  // Or the owner would be a witness itself.
   sim->RunFor(30s);
   EXPECT_TRUE(Put("new").yes);
   EXPECT_TRUE(Remove("removed").ok());
