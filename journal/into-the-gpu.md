@@ -92,3 +92,16 @@ prototypes that copied in host memory. That found no bug, and says nothing of ho
 
 For 0.2.0 a machine with an H200 was asked for twice, 46 minutes apart, with the tests and the benchmark packed. None was free, so this code has still never run on a GPU.
 A refused registration is now logged and counted. Only the stand-in driver has shown that.
+
+## The first run on a GPU
+
+An H200 was free once, with the code of about `0b3701a9`. The driver's calls and the kernel needed no change.
+
+| What | Result |
+| --- | --- |
+| `tests/gpu` | 49 of 50 passed. The transformers model's did not run, since `blake3` had not been packed |
+| Odd ranges into odd addresses, for 45 s, on a pool that evicts while nodes are killed and paused | 4,620 reads and 1,523 puts succeeded, and 3,470 calls failed, whose kinds were not counted. None was wrong or late |
+| Bytes loaded | 23.1 GB through the ring and 8.4 GB from the node's slabs, with no refused registration |
+| Loads of 400 MiB with 50 ms, beside kernels of 1, 11 and 45 ms | None was late. Beside the longest, all four were *busy* |
+| A load from a healthy node, beside two from a paused one | Succeeded |
+| A process's first call, with 50 ms | [170 ms late](bugs/first-gpu-call-late.md) |
