@@ -163,6 +163,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
 - [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
+- [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
@@ -171,6 +172,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
 - [renewals-judged-by-the-leaf.md](bugs/renewals-judged-by-the-leaf.md): Four faults in how a server judged its own certificate
 - [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
+- [restart-evicted-for-the-allowance.md](bugs/restart-evicted-for-the-allowance.md): A restart evicted objects for the allowance of keys and attributes
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
 - [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*

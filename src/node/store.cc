@@ -253,6 +253,7 @@ std::vector<Usage> Store::TakeUsage() {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
     Replica* replica = FindPublished(versions[i]);
     if (replica == nullptr) continue;
+    if (disk_) disk_->tier().NoteUse(*replica);  // A read in memory leaves that until now.
     CountHits(replica->key(), versions[i], replica->unreported_reads);
     usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),
                      replica->replica_set});
@@ -266,6 +267,7 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return;
   if (reads > 0) NoteReads(*replica, reads);
+  if (disk_ && (reads > 0 || followers)) disk_->tier().NoteUse(*replica);
   if (!followers) return;
   replica->NoteFollowers(*followers);
   replica->last_used = hooks_.now();
@@ -440,9 +442,6 @@ void Store::Clear() {
 
 void Store::Adopt(const Holding& holding, Pin object, uint32_t followers) {
   arena_->NoteNamespace(object->name_space());
-  SettleLoans();
-  Awaited nothing;
-  MakeAllowance({holding.version}, nothing);
   Replica::Ptr record = Replica::From(holding);
   record->NoteFollowers(followers);
   std::lock_guard lock(mutex_);
@@ -453,8 +452,9 @@ void Store::Adopt(const Holding& holding, Pin object, uint32_t followers) {
   MakeReadable(*replica, holding.last_used);
 }
 
-void Store::AdoptFailures(std::vector<Holding> failures) {
+void Store::EndAdopting(std::vector<Holding> failures) {
   std::lock_guard lock(mutex_);
+  allowance_.BorrowForAdopted();
   // The damaged come last.
   for (size_t left = failures.size(); Holding & failure : failures)
     failures_.Add(std::move(failure), /*damaged=*/left-- <= kFailuresRemembered);

@@ -124,8 +124,7 @@ std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
     if (object && !log.Accepts(*replica, *object->manifest())) {
       tier_.Decline(*replica);
     } else if (Replica* used = tier_.NextToMove(log, replica)) {
-      if (!InPolicy(*used) && log.Accepts(*used, *tier_.Open(*used)->manifest))
-        return tier_.BeginMoving(*used);
+      if (log.Accepts(*used, *tier_.Open(*used)->manifest)) return tier_.BeginMoving(*used);
     } else if (object) {
       return tier_.BeginSaving(*replica, *object, log);
     } else {

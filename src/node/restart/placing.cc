@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "storage/memory/allowance.h"
 
 namespace rangewell::node {
 namespace {
@@ -71,12 +72,31 @@ void LeaveInPlace(Objects objects, const std::vector<Piece>& pieces, KeptSlabs& 
   }
 }
 
-void GiveUpWhatCannotFit(Objects objects, const Arena& arena) {
-  size_t room = arena.free_pages();
+// The pages that the allowance must borrow for such records.
+size_t LoanFor(size_t overhead, const Arena& arena) {
+  const size_t base = storage::Allowance::BaseFor(arena.page_count() * arena.page_size());
+  const size_t slabs = (overhead - std::min(overhead, base) + arena.slab_bytes() - 1) / arena.slab_bytes();
+  return (slabs * arena.slab_bytes()) >> arena.page_shift();
+}
+
+// Says whether the others need a loan.
+bool GiveUpWhatCannotFit(Objects objects, const Arena& arena, bool with_records) {
+  const size_t most_lent = arena.LendableBytes(0) >> arena.page_shift();
+  const size_t in_whole_slabs = arena.free_pages() & -(arena.slab_bytes() >> arena.page_shift());
+  size_t pages = 0, overhead = 0;
   for (KeptObject* kept : objects | std::views::reverse) {
-    const size_t pages = arena.PagesFor(kept->object->size());
-    pages <= room ? void(room -= pages) : kept->object.reset();
+    const size_t own = arena.PagesFor(kept->object->size());
+    const size_t loan = with_records ? LoanFor(overhead + kept->overhead, arena) : 0;
+    // Without some slack, the ends of slabs that are left unused would keep one more from being empty.
+    const size_t room = loan > 0 ? in_whole_slabs - in_whole_slabs / 64 : arena.free_pages();
+    if (pages + own + loan > room || loan > most_lent) {
+      kept->object.reset();
+    } else {
+      pages += own;
+      overhead += kept->overhead;
+    }
   }
+  return with_records && LoanFor(overhead, arena) > 0;
 }
 
 // In the order of the old memory. Otherwise copying the first old slab could touch every new huge page, and
@@ -145,12 +165,15 @@ bool KeptSlabs::Hold(const Extent& extent) const {
          extent.offset % slab_bytes <= slab->second.bytes - extent.length;
 }
 
-void PlaceObjects(Objects objects, KeptSlabs slabs, Arena& arena) {
+void PlaceObjects(Objects objects, KeptSlabs slabs, Arena& arena, bool smaller) {
   std::vector<Piece> pieces = PiecesInMemoryOrder(objects);
-  if (MayStayInPlace(pieces, slabs, arena)) return LeaveInPlace(objects, pieces, slabs, arena);
+  const bool needs_empty_slabs = GiveUpWhatCannotFit(objects, arena, smaller);
+  const bool all_fit =
+      std::ranges::all_of(objects, [](const KeptObject* kept) { return kept->object != nullptr; });
+  if (all_fit && !needs_empty_slabs && MayStayInPlace(pieces, slabs, arena))
+    return LeaveInPlace(objects, pieces, slabs, arena);
   spdlog::info(
       "this node's settings lay its memory out differently, so it copies what it kept before it serves");
-  GiveUpWhatCannotFit(objects, arena);
   // Each namespace that has slabs of its own leaves a part of one unused.
   while (const size_t lacking = Allocate(pieces, arena)) GiveUpOldest(objects, lacking, arena);
   Copy(pieces, slabs, arena);

@@ -12,6 +12,7 @@ namespace rangewell::node {
 struct KeptObject {
   storage::Pin object;          // It has no pages yet. Null once it has been found not to fit.
   std::vector<Extent> extents;  // In the predecessor's arena. Each lies in one slab.
+  size_t overhead = 0;          // About what it will take of the allowance.
 };
 
 struct KeptSlabs {
@@ -23,6 +24,7 @@ struct KeptSlabs {
 
 // The objects come in the order in which they should be given up, if not all fit. If the arena is laid out
 // like the predecessor's, they stay where they are. Otherwise they are copied, a slab at a time.
-void PlaceObjects(std::span<KeptObject* const> objects, KeptSlabs slabs, storage::Arena& arena);
+// In a `smaller` arena their records must fit too.
+void PlaceObjects(std::span<KeptObject* const> objects, KeptSlabs slabs, storage::Arena& arena, bool smaller);
 
 }  // namespace rangewell::node

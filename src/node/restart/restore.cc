@@ -59,6 +59,7 @@ std::optional<KeptReplica> Parse(kept::Replica& record, const KeptSlabs& slabs,
   const std::span marks(record.marks().data(), record.marks().size());
   replica.has_marks = marks.size() == object.marks().size();
   if (replica.has_marks) object.SetTables(marks, object.manifest(), object.manifest_checksum());
+  replica.overhead = storage::Allowance::OverheadOf(record.key(), storage::MemoryTier::TablesOf(object));
   return replica;
 }
 
@@ -115,7 +116,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   memory.clear();
   std::ranges::stable_sort(
       oldest_first, {}, [](KeptObject* kept) { return static_cast<KeptReplica*>(kept)->holding.last_used; });
-  PlaceObjects(oldest_first, std::move(slabs), *arena);
+  PlaceObjects(oldest_first, std::move(slabs), *arena, /*smaller=*/store.capacity() < header.capacity());
 
   for (KeptObject* kept : oldest_first) {
     auto& replica = static_cast<KeptReplica&>(*kept);
@@ -131,7 +132,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   std::vector<Holding> failures;
   for (const kept::Failure& failure : header.failures())
     failures.push_back(HoldingOf(failure, Stage::kPublished));  // For all that is known.
-  store.AdoptFailures(std::move(failures));
+  store.EndAdopting(std::move(failures));
   return Restored{std::move(*header.mutable_control()), header.replicas(),
                   header.replicas() - std::min<uint64_t>(header.replicas(), replicas.size())};
 }

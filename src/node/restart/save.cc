@@ -105,6 +105,7 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
     });
   }
   header.set_replicas(store.stats().replicas - header.disk_versions_size());
+  header.set_capacity(store.capacity());
   header.set_slab_bytes(arena.slab_bytes());
   *header.mutable_control() = std::move(control);
 

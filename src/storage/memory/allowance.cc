@@ -13,10 +13,6 @@ constexpr size_t kBytesBesideRecord = 112;
 // What a replica with a long key takes. Large attributes earn no loan, since the pages would be others' loss.
 constexpr size_t kMaxOverheadPerSmallReplica = 2 * kKiB;
 
-size_t OverheadOf(const Replica& replica, size_t tables) {
-  return sizeof(Replica) + replica.key().size() + kBytesBesideRecord + tables;
-}
-
 // A loan is taken before it is needed, so that repairs never find the allowance full meanwhile.
 size_t WithMargin(size_t overhead) { return overhead + overhead / 16; }
 
@@ -31,6 +27,10 @@ size_t TrimHeap() {
 
 Allowance::Allowance(std::shared_ptr<Arena> arena)
     : arena_(std::move(arena)), base_(BaseFor(arena_->page_count() * arena_->page_size())) {}
+
+size_t Allowance::OverheadOf(std::string_view key, size_t tables) {
+  return sizeof(Replica) + key.size() + kBytesBesideRecord + tables;
+}
 
 size_t Allowance::AnnouncedPages(uint64_t mark) const {
   const auto own = unpublished_.find(mark);
@@ -47,7 +47,7 @@ void Allowance::Begin(const Replica& replica) {
 
 // This memory cannot be evicted, so no namespace may have all of it.
 bool Allowance::Raise(Replica& replica, size_t tables) {
-  const size_t overhead = OverheadOf(replica, tables);
+  const size_t overhead = OverheadOf(replica.key(), tables);
   const size_t growth = overhead - std::min<size_t>(overhead, replica.overhead);
   size_t& own = unpublished_.at(replica.mark()).overhead;
   if (own + unpublished_overhead_ + 2 * growth > limit() || overhead > UINT32_MAX) return false;
@@ -76,7 +76,7 @@ void Allowance::Publish(Replica& replica, size_t tables) {
 
 void Allowance::Readmit(Replica& replica, size_t tables) {
   ++replicas_;
-  used_ += replica.overhead = static_cast<uint32_t>(OverheadOf(replica, tables));
+  used_ += replica.overhead = static_cast<uint32_t>(OverheadOf(replica.key(), tables));
   CountShare(replica, 1);
 }
 
@@ -103,6 +103,10 @@ size_t Allowance::BorrowableBytes(size_t reserve) const {
 
 io::Descriptor Allowance::Borrow(size_t reserve) {
   return WithMargin(used_) >= limit() && BorrowableBytes(reserve) > 0 ? arena_->LendSlab() : io::Descriptor();
+}
+
+void Allowance::BorrowForAdopted() {
+  while (WithMargin(used_) >= limit() && arena_->LendableBytes(0) > 0) arena_->LendSlab();
 }
 
 bool Allowance::CanRepay(size_t resident, size_t more) const {

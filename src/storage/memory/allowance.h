@@ -26,6 +26,8 @@ class Allowance {
   // Without loans.
   static size_t BaseFor(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 
+  static size_t OverheadOf(std::string_view key, size_t tables);
+
   explicit Allowance(std::shared_ptr<Arena> arena);
 
   size_t limit() const { return base_ + arena_->lent_bytes(); }
@@ -51,6 +53,8 @@ class Allowance {
   size_t BorrowableBytes(size_t reserve) const;
   // If it will soon be needed. Closing the result frees the slab's memory.
   io::Descriptor Borrow(size_t reserve);
+  // Whatever the replicas are like now, an earlier process had earned a loan for them.
+  void BorrowForAdopted();
   // Whether a slab could go back if the heap had `resident` bytes, and `more` than is used were counted.
   bool CanRepay(size_t resident, size_t more) const;
 

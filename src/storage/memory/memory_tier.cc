@@ -43,12 +43,14 @@ void MemoryTier::AddPages(Replica& replica, std::span<const PageRun> runs) {
   Occupy(replica, runs);
 }
 
+size_t MemoryTier::TablesOf(const StoredObject& object) {
+  return PackedObject::SizeFor(object).value_or(object.Overhead() + object.manifest()->bytes().size());
+}
+
 size_t MemoryTier::Settle(Replica& replica) {
   CountFilling(replica, -size_t{replica.pages});
   Unpacked& copy = *UnpackedOf(replica);
-  const StoredObject& object = *copy.object;
-  const size_t heap =
-      PackedObject::SizeFor(object).value_or(object.Overhead() + object.manifest()->bytes().size());
+  const size_t heap = TablesOf(*copy.object);
   Unwatch(copy);
   return heap;
 }

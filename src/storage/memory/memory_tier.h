@@ -25,6 +25,7 @@ class MemoryTier {
   void AddPages(Replica& replica, std::span<const PageRun> runs);
   // The replica is now published. Gives the bytes that its tables take on the heap.
   size_t Settle(Replica& replica);
+  static size_t TablesOf(const StoredObject& object);
   Pin Open(Replica& replica);
   // The pages are free when the result and all other pins have gone. Until then the object *lingers*.
   Pin Erase(Replica& replica);

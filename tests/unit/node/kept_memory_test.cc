@@ -63,7 +63,7 @@ struct Process {
         0, size, [&](Buffer to) { done += bytes.copy(reinterpret_cast<char*>(to.data()), to.size(), done); });
     std::vector<uint32_t> checksums;
     while (checksums.size() < object->parts().count()) checksums.push_back(object->Mark(checksums.size()));
-    const Manifest::Ptr manifest = Manifest::Make(size, checksums, "attributes");
+    const Manifest::Ptr manifest = Manifest::Make(size, checksums, attributes);
     return store.Seal(version, *object, manifest) &&
            (!publish ||
             store.Publish(KeyOf(number), version, manifest->Digest(), {7, number}, {{3, 4}, 2, true}));
@@ -119,6 +119,7 @@ struct Process {
   }
 
   Time now;
+  std::string attributes = "attributes";  // Of the next put.
   KeptMemory saved;
   std::shared_ptr<Arena> arena;
   Store store{arena, {.on_loss = [] {}, .on_wanted = [](const Version&) {}, .now = [this] { return now; }}};
@@ -316,6 +317,58 @@ TEST(KeptMemory, TheSampleOfVersion1Opens) {
     EXPECT_EQ(control.shards(0).mark().floor().epoch(), 2);
     EXPECT_EQ(control.shards(0).mark().views(0).servers(0).address(), "10.0.0.9:7400");
   }
+}
+
+// Neither the first records that it adopts nor all of them together would earn it a loan.
+TEST(KeptRecords, ARestartKeepsTheSlabsThatTheAllowanceHadBorrowed) {
+  constexpr uint64_t kSmall = 200'000, kLarge = 2000;
+  Process before(256 * kMiB), after(256 * kMiB);
+  for (uint64_t number = 1; number <= kSmall; ++number) ASSERT_TRUE(before.Put(number, 1));
+  before.attributes.assign(30'000, 'a');
+  for (uint64_t number = 1; number <= kLarge; ++number) ASSERT_TRUE(before.Put(kSmall + number, 1));
+  before.now += 1s;
+  for (uint64_t number = 1; number <= kSmall; ++number) before.store.Use(Process::VersionOf(number));
+  ASSERT_EQ(before.store.stats().replicas, kSmall + kLarge);
+
+  ASSERT_TRUE(after.Restore(before.Save()).ok());
+  EXPECT_TRUE(after.Put(kSmall + kLarge + 1, 1));
+  EXPECT_EQ(after.store.stats().replicas, kSmall + kLarge + 1);
+}
+
+// Puts that run side by side all find room for their attributes.
+TEST(KeptRecords, ARestartEvictsNothingForAnAllowanceThatWasOverdrawn) {
+  Process before(256 * kMiB), after(256 * kMiB);
+  before.attributes.assign(100'000, 'a');
+  uint64_t number = 0;
+  while (before.store.stats().evictions == 0) ASSERT_TRUE(before.Put(++number, 0));
+  std::vector<Pin> begun;
+  for (uint64_t next = number + 1; next <= number + 20; ++next)
+    begun.push_back(before.store.Begin(Process::KeyOf(next), Process::VersionOf(next), 0));
+  const Manifest::Ptr manifest = Manifest::Make(0, {}, before.attributes);
+  for (const Pin& object : begun) {
+    const Version version = Process::VersionOf(++number);
+    ASSERT_TRUE(before.store.Seal(version, *object, manifest));
+    ASSERT_TRUE(
+        before.store.Publish(Process::KeyOf(number), version, manifest->Digest(), {7}, {{3, 4}, 1, true}));
+  }
+  const uint64_t replicas = before.store.stats().replicas;
+
+  ASSERT_TRUE(after.Restore(before.Save()).ok());
+  EXPECT_EQ(after.store.stats().replicas, replicas);
+}
+
+TEST(KeptRecords, ASmallerNodeKeepsAboutAsManySmallObjectsAsItCouldBeGiven) {
+  constexpr uint64_t kObjects = 230'000;
+  Process before(256 * kMiB), after(150 * kMiB), filled(150 * kMiB);
+  for (uint64_t number = 1; number <= kObjects; ++number)
+    ASSERT_TRUE(before.Put(number, 700) && filled.Put(number, 700));
+  before.now += 1s;
+  for (uint64_t number = 1; number <= kObjects; number += 500) before.store.Use(Process::VersionOf(number));
+
+  ASSERT_TRUE(after.Restore(before.Save()).ok());
+  EXPECT_TRUE(after.Put(kObjects + 1, 700));
+  EXPECT_GE(after.store.stats().replicas, filled.store.stats().replicas * 9 / 10);
+  EXPECT_TRUE(after.store.Peek(Process::VersionOf(1)));
 }
 
 }  // namespace
