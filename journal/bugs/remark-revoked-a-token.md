@@ -16,3 +16,5 @@ No rule can tell all such cases apart. A revocation that is stuck to a remark wh
 Another model found that `Revoke b` or `revoke=b`, appended to `revoke a` without a newline, made `a` valid again. The pattern now takes every spelling that a whole line may have, and no form of the word `unrevoke`. The same test has those, and failed before.
 
 **Still open.** `# do_not_revoke a` revokes `a`, since that is also how `revoke a` looks when it is appended to `# do_not_`. The token is then *denied* with the reason, so the operator learns of it.
+
+A third tester, also a model, lost a revocation that was stuck to a remark ending in `é`, `/`, `]` or `---`. That is the worse mistake, so it now counts after anything but a blank, `#`, `(` or a single dash. After those it is still lost, with no word in the log.

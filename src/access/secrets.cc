@@ -71,7 +71,7 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
 
 void Secrets::AddRevocationsOf(std::string_view text) {
   // One that was appended to a file without a last newline is stuck to the line before. Both readings count.
-  static const std::regex stuck(R"(([\w.!?)])(revoke[ \t,;:=]))", std::regex::icase);
+  static const std::regex stuck(R"(([^\s#(-]|--)(revoke[ \t,;:=]))", std::regex::icase);
   static const std::regex negated(R"(\bunrevoke\b)", std::regex::icase);
   const std::string whole = std::string(text);
   for (const std::string& line :

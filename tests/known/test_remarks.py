@@ -1,5 +1,7 @@
 """A remark in the secret file looks like a revocation that was appended to it."""
 
+import pytest
+
 from cluster.access.test_revocations import is_denied
 from cluster.secured import make_token, replace
 from known.harm import known_issue, promise
@@ -7,10 +9,13 @@ from local_pool import TRANSIENT, eventually
 
 
 @known_issue()
-def test_a_remark_revokes_nothing(start_pool) -> None:
+@pytest.mark.parametrize(("line", "revokes"), [("# do_not_revoke a", False), ("# note " + "revoke a", True)])
+def test_a_remark_is_told_from_a_revocation_that_is_appended_to_it(
+    start_pool, line: str, revokes: bool
+) -> None:
     cluster = start_pool(secure=True, nodes=1, metas=1, replicas=1)
-    kept, lost = (make_token(cluster, "read", "chat", name=name) for name in ("kept", "lost"))
+    token, lost = (make_token(cluster, "read", "chat", name=name) for name in ("a", "lost"))
     secret = cluster.directory / "secret"
-    replace(secret, secret.read_text(), "# do_not_revoke kept", "revoke lost")
+    replace(secret, secret.read_text(), line, "revoke lost")
     eventually(lambda: is_denied(cluster, lost), despite=TRANSIENT)
-    promise(not is_denied(cluster, kept), "the remark revoked the token")
+    promise(is_denied(cluster, token) == revokes, "the line was misread")

@@ -21,7 +21,7 @@ def is_denied(cluster: LocalPool, token: str) -> bool:
 
 def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
     cluster = start_pool(secure=True, nodes=1, metas=1, replicas=1)
-    names = [*"abcdefghijklmnop", LONG_NAME, "lost"]
+    names = [*"abcdefghijklmnopqrs", LONG_NAME, "lost"]
     tokens = {name: make_token(cluster, "read", "chat", name=name) for name in names}
     secret = cluster.directory / "secret"
     replace(
@@ -37,6 +37,9 @@ def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
         "revoke j" + "revoke k # stolen" + "revoke l",  # Appended where the last newline was missing.
         "revoke m" + "Revoke n",
         "revoke o" + "revoke=p",
+        "# by José" + "revoke q",
+        "# see wiki/keys/" + "revoke r",
+        "# ---" + "revoke s",
         "# (Unrevoke lost in March)",
         "#revoke lost",
         "# next month (revoke lost once it is unused)",
