@@ -246,7 +246,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends
 - [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
-- [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (open)
+- [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (partly open)
+- [tenant-overflows-the-log.md](bugs/tenant-overflows-the-log.md): One tenant's changes overflow the log that all share (open)
 - [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer

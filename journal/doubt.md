@@ -20,8 +20,8 @@ A replica is either served or destroyed, so each doubt ends in a dead version or
 | A wrong date and a restore undo later changes | `AWrongDateUndoesNoRemoveThatIsMadeAfterARestore` | 2b |
 | Three mishaps undo a remove | `NorOneThatComesJustAfterAHandover` | 2b |
 | A disk that is left out is emptied | `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` | 3 |
-| One lost write costs an absent node a shard | `OneLostWriteStillCostsAnAbsentNodeTheWholeShard` | 4 |
-| A disk that missed nothing is not served after a wipe | `ADiskThatMissedNothingIsStillNotServedAfterAWipe` | 4 |
+| One lost write costs an absent node a shard | `OneLostWriteCostsAnAbsentNodeOnlyThatKey` | 4 |
+| A disk that missed nothing is not served after a wipe | `ARunningServerVouchesForTheDiskOfItsOnlyNode` | 4 |
 
 The model hid most of that. `ExcuseAmnesia` excused a whole run once any owner opened uninformed, and `MayLose` let any disk go after any fault of the ledger.
 
@@ -84,6 +84,7 @@ It costs what an absent node with disks costs: while a drive is away, changes lo
 
 **`BelieveDisks` must not come before `TombstonesInMarks`.** A tombstone that is only for a disk raises no floor, and with that order seeds 10000289 and 10000299 give dead versions.
 A log with damaged tombstones is simply treated as wiped. In the model every node has the latest 100 tombstones, or in a quarter of the runs 0 to 3. In the product a witness may have missed earlier entries, so it must be sent what it lacks, or say from where it is complete.
+[The bug's page](bugs/repaired-log-bars-sound-replicas.md) says how the product has this step.
 
 ## In the product
 

@@ -11,4 +11,13 @@ After a failed call, a server also mends the page under the checkpoint lock, sin
 
 **The tests.** `NorDoSeveral` and `NorDoesOneThatFlipsWhileItIsOpen` failed before.
 
-**Still open.** A page that is lost whole. And, by reading, a flipped bit in the schema fails no running server, which copies it into the write-ahead log. No other can then start until all have stopped.
+## What that left
+
+Two flipped bits in the count of pages, which a tester found, or a page that was lost whole, still kept every server from starting. And a flipped bit in the schema fails no running server, which copies it into the write-ahead log, so that no other could start.
+
+**The fix,** by a model. For greater damage, a fresh first page is tried on a copy of the file in memory. It is written if both tables then have the same cells, and did not with the old page. That rules out a truncated file and another program's database. A file of over 1 GiB is not tried.
+A server that cannot parse the schema compares its rows with a fresh one's, and puts up to 32 bits right in an ordinary transaction.
+
+**The tests.** `NorDoesAWrongCountOfPagesOrTheLossOfTheWholePage` and `ABitThatFlipsInTheSchemaKeepsNoOtherServerFromStarting` failed before. `OneThatIsCutShortIsNotTakenForWhole` guards the other side.
+
+**The cost.** A fresh page names no free pages, so the file's are not used again.

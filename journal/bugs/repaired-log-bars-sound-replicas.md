@@ -24,6 +24,30 @@ These departures were tried in the simulator, and not in the model.
 
 **The tests.** The stories in `witnesses.cc`. `OneLostWriteCostsAnAbsentNodeOnlyThatKey` and `ARunningServerVouchesForTheDiskOfItsOnlyNode` replace two that asserted the loss. The tester's script now shows no harm.
 
+A later tester restored the old ledger under nodes that held their objects, which destroyed 299 of 300. That script now shows no harm either.
+
+**The seeds.** The simulator's own restores are followed by `init --replace`, so they say little here. I ran a private copy with longer faults, in which nearly every run has wipes and unannounced restores.
+
+| Code | Seeds | Failures |
+| --- | --- | --- |
+| This fix alone | 3,000 ordinary | One dead version, after a restore with its only witness cut off. By the trace, that is what `NoticeRestore` is for, which the product then lacked |
+| | 1,000 with bad disks | Five drops of a last replica |
+| | 2,500 that list and clear | A put that gave up, a missing repair and a stray replica. None was looked into |
+| With the rest of step 2 | 3,500 ordinary | No dead version. A pool that stayed down after a restore to a backup of a new, unsettled pool; a hold that outlasted its witnesses' return; a stray replica; a needless repair. Their causes are not known |
+| | 1,200 with bad disks | No dead version. Eight drops of a last replica |
+
+I read five of those drops. Each was of something that a node held after it had started from its disk, at a further wipe or restore. Before this fix such a disk was refused at once. I did not confirm which of the cases below each was.
+
+**Tests that changed.**
+
+| Test | Change |
+| --- | --- |
+| `NoneUndoesARemoveThatTheLedgerHasLost` | It was `NoneIsBelievedByALogThatHasLostItsTombstones`. The disk is now held first, so it checks for a miss then, and for the drop after `forget witnesses` |
+| `AShardThatANodeHadToDropIsRebuilt` | It now takes 64 more tombstones to make the node drop the shard |
+| `PutsEvictIdleObjectsBeforeThoseInMidRead` | In one new run a read had not reached the node after 700 ms. It now also waits for each read's first bytes |
+| `AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost` | Whether a renewal still landed depended on the cut's phase and on a random delay. Each cut now begins just after a renewal |
+| `check/missed_changes` | It no longer excuses a drop if the shard never filled a batch, and all other nodes stayed in touch |
+
 **The cost.** A mark is up to about 90 bytes longer, and a witness's up to 3 KB. The effect on the put rate was not measured.
 
 ## Still open

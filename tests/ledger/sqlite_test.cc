@@ -1,3 +1,5 @@
+#include "ledger/sqlite/sqlite.h"
+
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
@@ -301,6 +303,31 @@ TEST_F(SqliteLedgerFile, NorDoSeveral) {
   ASSERT_TRUE(Has(ledger, Cells(10, 40)));
 }
 
+TEST_F(SqliteLedgerFile, NorDoesAWrongCountOfPagesOrTheLossOfTheWholePage) {
+  const uint64_t revision = BlockingLedger(address_).Apply({{}, Cells(10, 30)}).revision;
+  const std::string sound = Load();
+  using Damage = std::tuple<size_t, size_t, char>;
+  for (const auto& [at, size, byte] :
+       {Damage(30, 1, 3), Damage(0, kPage, 0), Damage(0, 512, 'x'), Damage(3584, 512, 0)}) {
+    SCOPED_TRACE(std::to_string(at) + " " + std::to_string(size));
+    Store(std::string(sound).replace(at, size, size, byte));
+    ASSERT_TRUE(OpenSqlite(path_).ok());
+    BlockingLedger ledger(address_);
+    ASSERT_TRUE(Write(ledger, Cells(30, 40)));
+    ASSERT_TRUE(Has(ledger, Cells(10, 40)));
+    ASSERT_EQ(ledger.Read({"a", "b"})->revision, revision + 1);
+  }
+}
+
+TEST_F(SqliteLedgerFile, OneThatIsCutShortIsNotTakenForWhole) {
+  BlockingLedger(address_).Apply({{}, Cells(10, 60)});
+  const std::string half = Load().substr(0, Load().size() / kPage / 2 * kPage);
+  Store(half, 30, 3);
+  const std::string stored = Load();
+  EXPECT_FALSE(OpenSqlite(path_).ok());
+  EXPECT_EQ(Load(), stored);
+}
+
 TEST_F(SqliteLedgerFile, NorDoesOneThatFlipsWhileItIsOpen) {
   BlockingLedger(address_).Apply({{}, Cells(10, 30)});
   const std::string sound = Load();
@@ -318,6 +345,30 @@ TEST_F(SqliteLedgerFile, NorDoesOneThatFlipsWhileItIsOpen) {
     file.seekp(at).put(static_cast<char>(byte ^ 1 << at % 8)).flush();
     ASSERT_TRUE(Write(ledger, Cells(35, 40)));
     ASSERT_TRUE(Has(ledger, Cells(10, 40)));
+  }
+}
+
+TEST_F(SqliteLedgerFile, ABitThatFlipsInTheSchemaKeepsNoOtherServerFromStarting) {
+  BlockingLedger(address_).Apply({{}, Cells(10, 30)});
+  const std::string sound = Load();
+  for (const bool copied_to_the_log : {false, true}) {
+    SCOPED_TRACE(copied_to_the_log);
+    Store(sound);
+    std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);  // It outlives the locks.
+    BlockingLedger running(address_);
+    ASSERT_TRUE(Write(running, Cells(30, 35)));
+    sqlite3* other = nullptr;
+    sqlite3_open(path_.c_str(), &other);
+    ASSERT_EQ(sqlite3_exec(other, "PRAGMA wal_checkpoint(TRUNCATE)", nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(other);
+    file.seekp(static_cast<std::streamoff>(sound.find("TABLE cells"))).put('T' ^ 1).flush();
+    ASSERT_TRUE(!copied_to_the_log || Write(running, Cells(35, 40)));
+
+    ASSERT_TRUE(OpenSqlite(path_).ok());
+    BlockingLedger started(address_);
+    ASSERT_TRUE(Write(started, Cells(35, 45)));
+    ASSERT_TRUE(Write(running, Cells(45, 50)));
+    ASSERT_TRUE(Has(started, Cells(10, 50)));
   }
 }
 

@@ -101,7 +101,12 @@ class Connection {
       db_ = OpenDatabase(path);
       MendFirstPage(db_.get());
       RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
-        Configure(db_.get());
+        try {
+          Configure(db_.get());
+        } catch (const Failure& failure) {
+          if (!failure.malformed || !MendSchema(db_.get())) throw;
+          Configure(db_.get());
+        }
         Execute("BEGIN IMMEDIATE");
         CreateTables(db_.get());
         Execute("COMMIT");
