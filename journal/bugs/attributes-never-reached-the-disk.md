@@ -15,3 +15,4 @@ I then guessed that its drive was too small. Those that may yet be saved now go 
 
 **What is left.** The script still loses 13 of its 1,200 objects. They were saved, and went when the drive's own allowance for records was full, at 644.
 A replica that is in memory and on a drive counts in both allowances. A copy of the script with 1,100 objects loses none.
+Charging the drive only when a replica leaves memory was rejected on paper: a repair or a quota that moved one out would then evict another.

@@ -12,6 +12,7 @@ The flood's put is then *busy*, and another namespace's put preempts the flood's
 **Options that were dropped.** Announced sizes are only a writer's word, so they would let a header keep others' puts out. Counting a put's own pages would refuse an object of over half a node after it had evicted that half.
 
 **What is left.** So a lone put that does not fit beside a smaller namespace still evicts from it.
+Counting its own pages was later tried. The small tenant then kept all 100 objects, but the put was refused, as it would be for as long as they were in use. Promise 15 says that readers cannot keep puts out, so that was undone.
 
 **The tests.** `PutsUnderWayCountAsTheirNamespacesAndTakeNothingThatASmallerOneUses` failed before. `test_a_flood_of_concurrent_puts_evicts_nothing_that_a_small_tenant_uses` is now an ordinary test. The tester's script loses nothing, while the flood stores 743 objects.
 

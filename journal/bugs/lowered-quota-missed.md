@@ -13,4 +13,4 @@ The half second is gone, and so is the server's comparison of maps, which missed
 
 **An option that was dropped.** A copy could record the size of its quota. But a node cannot tell a namespace with no quota from one whose server it has not heard, so it would miss a first quota.
 
-**The test.** `SoDoesOneThatIsLoweredWhileTheNodeIsAway`.
+**The test.** `SoDoesOneThatIsLoweredWhileTheNodeIsAway`, which fails on all eight seeds with the half second put back. The tester's script shows no harm.

@@ -19,6 +19,9 @@ The three stories failed on all their seeds before. With growth forbidden for ju
 
 **Wrong guesses.** [The first reading](../seeds.md#what-failed-at-01a94718) blamed an early repair after a takeover for 1966, and the check for 13005733.
 
+**A bug in the second fix.** At first the holders became the set before they had confirmed. One that had just restarted was then named by its new run, so its loss passed for an eviction.
+One of 4,000 hard seeds found that, and `OutlastAWriterThatAsksWhileTheRestartedHolderIsListed` failed on all its seeds before it was mended.
+
 **The price.** A holder that returns after another has shed is surplus, so its loss is not made good. Kept memory takes a byte more for each replica on a disk, and 8 for each member of a set that has shrunk.
 
 ## Still open

@@ -10,7 +10,7 @@
 
 **Options that were dropped.** With no wait, a paused server's old quota would evict. A server that never lost touch with the ledger could trust its own map, but a real wipe takes seconds, and looks like a cut.
 
-**Test.** `QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidToo`, whose even seeds replace a story that asserted the lapse. `AQuotaThatWasLiftedDoesNotReturnAfterAWipe` guards the other side.
+**Test.** `QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidToo`, whose even seeds replace a story that asserted the lapse. `AQuotaThatWasLiftedDoesNotReturnAfterAWipe` guards the other side. The tester's script shows no harm.
 
 ## Still open
 

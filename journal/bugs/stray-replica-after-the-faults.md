@@ -8,4 +8,4 @@
 
 **The fix.** None was needed by then. Kept memory has since gained its own copy of each label, which is made after the node's last read.
 
-**The test.** `NorDoesAReplicaReturnThatWasFoundDamagedAfterItsDisksLastLabel`.
+**The test.** `NorDoesAReplicaReturnThatWasFoundDamagedAfterItsDisksLastLabel`, which fails on all four seeds without those copies.

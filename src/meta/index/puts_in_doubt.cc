@@ -30,10 +30,14 @@ bool Puts::IsComplete(Entry& entry) {
   const size_t domains = CountDomains(holders);
   if (entry.seen_together || entry.origin.replicas == 1) return domains >= entry.wanted();
   if (domains < entry.origin.replicas || std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
-  reconciler_.replica_sets().Complete(entry, holders);
-  const auto count = WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial](bool present) {
-    if (Entry* asked = catalog_.Find(key, serial)) asked->seen_together |= present;
-  });
+  const ReplicaSet runs = ReplicaSets::RunsOf(holders, entry.origin.replicas);
+  const auto count =
+      WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial, runs](bool present) {
+        Entry* asked = catalog_.Find(key, serial);
+        if (asked == nullptr || !present || std::exchange(asked->seen_together, true)) return;
+        reconciler_.replica_sets().Complete(*asked, runs);
+        reconciler_.Review(*asked);
+      });
   for (const NodeInfo* holder : holders) {
     catalog_.Order(holder->id, wire::Order::CONFIRM, entry,
                    [count](Entry*, wire::Response* response) { count(Confirms(response)); });

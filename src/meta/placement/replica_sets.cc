@@ -31,15 +31,19 @@ void ReplicaSets::Update(Entry& entry) {
   if (std::exchange(entry.holders_out_of_date, false) || members != before) TellHolders(entry, before);
 }
 
-void ReplicaSets::Complete(Entry& entry, const std::vector<NodeInfo*>& holders) {
+ReplicaSet ReplicaSets::RunsOf(const std::vector<NodeInfo*>& holders, size_t replicas) {
   ReplicaSet members;
   std::set<std::string_view> domains;
   for (const NodeInfo* holder : holders) {
-    if (members.size() < entry.origin.replicas && domains.insert(holder->heartbeat.domain()).second)
+    if (members.size() < replicas && domains.insert(holder->heartbeat.domain()).second)
       members.push_back(holder->incarnation());
   }
-  if (!std::ranges::is_permutation(members, entry.replica_set))
-    TellHolders(entry, std::exchange(entry.replica_set, members));
+  return members;
+}
+
+void ReplicaSets::Complete(Entry& entry, const ReplicaSet& confirmed) {
+  if (entry.phase == Entry::kLive && !std::ranges::is_permutation(confirmed, entry.replica_set))
+    TellHolders(entry, std::exchange(entry.replica_set, confirmed));
 }
 
 // A holder that is down is told when its next inventory shows the old set.

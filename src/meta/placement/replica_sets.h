@@ -38,8 +38,10 @@ class ReplicaSets {
   // Brings a live entry's set into line with its copies, and tells the holders if theirs is out of date.
   void Update(Entry& entry);
 
-  // For a put that has had to make replicas good, and now has them all on `holders`. They become the set.
-  void Complete(Entry& entry, const std::vector<NodeInfo*>& holders);
+  // For a put that has had to make replicas good. Its holders become the set once those very runs have
+  // confirmed them: an entry still names a node that has restarted, until its inventory has ended.
+  static ReplicaSet RunsOf(const std::vector<NodeInfo*>& holders, size_t replicas);
+  void Complete(Entry& entry, const ReplicaSet& confirmed);
 
  private:
   bool HasEvicted(const Entry& entry, Incarnation member) const;

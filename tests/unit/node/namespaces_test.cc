@@ -132,6 +132,17 @@ TEST_F(NamespacesTest, ANodeWithoutDisksCountsItsCopiesAgainstALoweredQuota) {
 TEST_F(NamespacesTest, ALonePutOfMostOfTheNodeIsStillTaken) {
   Put("small", 100);
   EXPECT_TRUE(Fill("large", 200 * kSize));
+  EXPECT_LT(Of("small").replicas, 100U);  // A known issue.
+}
+
+// A known issue.
+TEST_F(NamespacesTest, ANewObjectStillGoesFirstIfAllOthersAreBeingRead) {
+  const std::vector<Version> hot = Put("ours", kRoomFor - 1);
+  for (int i = 0; i < 5; ++i) Read(hot);
+  const std::vector<Version> fresh = Put("ours", 1);
+  Put("ours", 1);
+  EXPECT_EQ(Read(fresh), 0);
+  EXPECT_EQ(Read(hot), kRoomFor - 1);
 }
 
 TEST_F(NamespacesTest, ATrimEvictsTheLeastRecentlyUsedAndNeverMoreThanItWasTold) {

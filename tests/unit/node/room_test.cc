@@ -179,6 +179,18 @@ TEST_F(RoomTest, ObjectsThatFillTheAllowanceBeforeThePagesAreSavedToo) {
   EXPECT_EQ(evictions(), 0U);
 }
 
+// A known issue.
+TEST_F(RoomTest, ADriveWithRoomStillEvictsForTheRecordsOfObjectsThatAreInMemoryToo) {
+  size_ = 256 * kKiB;
+  attributes_.resize(31 * kKiB);
+  Start(16 * kMiB, {512 * kMiB});
+  while (evictions() == 0) Put(1);
+  EXPECT_LT(store_->stats().disk_bytes, 384 * kMiB);
+  EXPECT_TRUE(std::ranges::any_of(store_->List(), [&](const Holding& holding) {
+    return store_->Peek(holding.version) && store_->disk()->LogOf(holding.version) != nullptr;
+  }));
+}
+
 TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
   Start(4 * kMiB, {16 * kMiB});
   Put(300);
@@ -186,6 +198,15 @@ TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
   for (uint64_t number = 200; number < 250; ++number, now_ += 10s) Read(number, 3);
   EXPECT_EQ(store_->stats().promotions, 50U);
   EXPECT_EQ(evictions(), before);
+}
+
+// A known issue.
+TEST_F(RoomTest, AnObjectInUseThatADriveHasStillLeavesMemoryFirstForAQuota) {
+  StartWithOneInUse(5);
+  ASSERT_TRUE(store_->Peek(VersionFor(0)));
+  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, /*only_yielding=*/true)) RunDrives();
+  EXPECT_FALSE(store_->Peek(VersionFor(0)));
+  EXPECT_TRUE(store_->Peek(VersionFor(written_ - 10)));
 }
 
 TEST_F(RoomTest, AnObjectInUseThatYieldsToAQuotaIsNotOverwrittenAsUnread) {

@@ -30,6 +30,30 @@ TEST_P(Failures, OutlastAPutThatIsAbortedWhileTheOtherHolderIsAway) {
   EXPECT_EQ(std::ranges::count_if(sim->nodes(), [&](const Program& node) { return node.Holds(version); }), 2);
 }
 
+TEST_P(Failures, OutlastAWriterThatAsksWhileTheRestartedHolderIsListed) {
+  Begin({.metas = 1, .shards = 1});
+  sim->Put(0, "k", kSize, 60s);
+  Program& holder = UntilHalfCommitted("k");
+  sim->Pause(Client(0));
+  RestartMetas();
+  sim->RunFor(12s);
+  ASSERT_EQ(Holders("k").size(), 2U);
+
+  Slow(sim->metas()[0].id(), holder.id(), 500ms);
+  Restart(holder);
+  Until([&] {
+    return std::ranges::any_of(sim->metas()[0].meta->nodes(), [&](const meta::NodeInfo& node) {
+      return node.up() && node.incarnation() == holder.node->traffic().incarnation;
+    });
+  });
+  sim->Resume(Client(0));
+  sim->RunFor(900ms);
+  sim->Kill(Client(0));
+  Heal();
+  sim->RunFor(20s);
+  EXPECT_EQ(Holders("k").size(), 2U);
+}
+
 TEST_P(Failures, IncludeADropForAClearThatNeverTakesEffect) {
   Begin({.nodes = 2, .metas = 1, .shards = 1});
   for (int i = 0; i < 40; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 100));

@@ -109,5 +109,29 @@ TEST_P(NoRepair, ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction) {
   EXPECT_EQ(repaired.size(), 1U);
 }
 
+// A known issue. The keeper cannot know yet that it has been cut off.
+TEST_P(Story, ARepairStillTakesASpareWhoseKeeperHasOnlyJustBeenCutOff) {
+  Begin({.nodes = 3, .node_memory = 4 << 20});
+  for (int i = 0; i < 400; ++i) sim->Await(sim->Put(0, std::to_string(i), 20'000, 30s));
+  sim->RunFor(2s);
+  Program& keeper = sim->nodes()[0];
+  bool cut = false;
+  int taken = 0;
+  const auto check = sim->on_replica;
+  sim->on_replica = [&](Program& node, const node::ReplicaEvent& event) {
+    if (event.kind == node::ReplicaEvent::kShed && &node != &keeper && keeper.Holds(event.version)) {
+      if (!std::exchange(cut, true)) CutFromMetas(keeper);
+      ++taken;
+    }
+    check(node, event);
+  };
+  sim->Drain(1, sim->nodes()[1], 10s, [](const Status&) {});
+  Until([&] { return cut; });
+  taken = 0;
+  sim->RunFor(1s);
+  EXPECT_GT(taken, 0);
+  sim->on_replica = check;
+}
+
 }  // namespace
 }  // namespace rangewell::sim
