@@ -26,6 +26,8 @@ These departures were tried in the simulator, and not in the model.
 
 A later tester restored the old ledger under nodes that held their objects, which destroyed 299 of 300. That script now shows no harm either.
 
+**A wrong guess.** The stories first checked only that the node had the other key at the end. They then passed with no tombstones in the marks, since a repair had brought that key back.
+
 **The seeds.** The simulator's own restores are followed by `init --replace`, so they say little here. I ran a private copy with longer faults, in which nearly every run has wipes and unannounced restores.
 
 | Code | Seeds | Failures |

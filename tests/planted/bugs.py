@@ -1120,6 +1120,12 @@ BUGS = [
         "",
     ),
     Bug(
+        "disks: a held one is served though its tombstones are lost",
+        "src/meta/log/gaps.cc",
+        "hold.has_label() &&",
+        "false &&",
+    ),
+    Bug(
         "disks: a repaired log believes earlier labels",
         "src/meta/log/recall.cc",
         "log.BarLabelsBefore(oldest_label);",

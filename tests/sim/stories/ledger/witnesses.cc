@@ -48,16 +48,23 @@ class Witnesses : public Story {
   }
 
   void Return() {
+    sim->on_replica = [this, check = sim->on_replica](Program& node, const node::ReplicaEvent& event) {
+      copied_back |=
+          &node == &first() && event.kind == node::ReplicaEvent::kPublished && event.version == kept;
+      check(node, event);
+    };
     first().running() ? sim->Resume(first()) : sim->Start(first());
     sim->RunFor(20s);
     EXPECT_CODE(Read("removed", 1, 20s), kMiss);
     EXPECT_FALSE(first().Holds(removed));
   }
 
-  bool ServesTheOtherKey() { return first().Holds(kept) && !first().Doubts(kept); }
+  // And not because a repair has brought it back.
+  bool ServesTheOtherKey() { return first().Holds(kept) && !first().Doubts(kept) && !copied_back; }
   Program& first() { return sim->nodes()[0]; }
 
   Version removed, kept;
+  bool copied_back = false;
 };
 
 INSTANTIATE_TEST_SUITE_P(, Witnesses, testing::Range(1, 5), testing::PrintToStringParamName());
@@ -127,6 +134,36 @@ TEST_P(Witnesses, ItUndoesNoRemoveThatTheyHadNoRoomFor) {
   sim->Kill(first());
   first().media = std::move(disks);
   Return();
+}
+
+TEST_P(Witnesses, NorDoesADiskThatIsAlreadyHeldWhenThoseAreLost) {
+  BeginWithAStoppedNode(3);
+  sim->Start(first());
+  Put("again");
+  Remove("again");  // The checkpoint moves for this, and then rests for 15 s.
+  sim->RunFor(7s);
+  sim->Kill(first());
+  std::vector<Medium> disks = first().media;
+  sim->Start(first());
+  sim->RunFor(2s);
+  ASSERT_TRUE(Remove("removed").ok());
+  for (int i = 0; i < 64; ++i) sim->Await(sim->Put(0, "again", 100, 30s)), Remove("again");
+  LedgerService::Contents nearly_all = sim->ledger().contents();
+  Remove("again");
+  sim->ReplaceLedger(std::move(nearly_all));
+  RestartMetas();
+  sim->Kill(first());
+  first().media = std::move(disks);
+  sim->Start(first());
+  Until([&] { return first().Doubts(removed); });
+  sim->RunFor(5s);
+
+  sim->ReplaceLedger({});
+  sim->RunFor(20s);
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  sim->RunFor(10s);
+  EXPECT_FALSE(first().Holds(removed));
+  EXPECT_CODE(Read("removed", 1, 20s), kMiss);
 }
 
 TEST_P(Witnesses, ARunningServerVouchesForTheDiskOfItsOnlyNode) {
