@@ -10,6 +10,7 @@
 A job that ends between two of its client's calls now keeps its count for a second.
 
 **Attempts.** Counting the rest as the shard is handed over fails, since a closing shard mostly has no call to answer. With the first version, the answer with the count could itself be lost: 371 of 400. A client that has heard no count now asks for a new stamp, and the owner counts again.
+By reading, clears that ran together could count an object twice, since a call that was told to wait passed for an interruption. Now only a lost answer or a new owner does.
 
 **The cost.** A further pass over the index, and a round trip, for each shard. An interrupted count can include an object that was evicted or removed during the clear.
 

@@ -14,5 +14,6 @@ That is already the rule for a server that keeps losing the ledger, so one whose
 With only that, the test passed but took a minute: a client that was denied did not ask for a new map. It now does.
 
 **The third fix.** A server cannot know that only some client distrusts its authority. So a client whose handshake is denied has another server forward its calls, at once. That server checks the token itself, as for any forwarded call.
+A tester, a model, found that a third of a batch of 1,000 was still *denied*: the empty answer of a busy forwarder was taken for the owner's denial. Such a call is now tried again.
 
 **Tests.** `test_reads_get_round_a_meta_server_with_a_bad_certificate`, `test_puts_get_round_a_node_with_a_bad_certificate` and `test_changes_and_misses_get_round_a_meta_server_with_a_bad_certificate`. They use an authority that only the client distrusts, so that they need no clock.

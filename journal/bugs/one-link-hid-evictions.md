@@ -18,3 +18,6 @@ Three older stories need an owner that stays though it does not hear a node, so 
 
 If every meta server misses some node that the others hear, none is better placed, and the keys stay as they were. That needs a broken link at each server.
 `AnEvictedObjectIsStillNoMissIfEveryServerMissesSomeNode` expects it. A fix would have nodes and owners speak through another server, which I did not try.
+
+**An attempt.** In [a patch](lending-shards.patch), such a server hands its shards to its standby for a moment every minute, so that their indexes come back up to date. On 8 of 8 seeds the evicted key became a miss, and could be put.
+But 20 of 2,400 reads of live objects then timed out, probably because a node that misses the new owner's view gets no lease by a poll. That is the worse fault, so the patch is left out. It lacks a way to tell such a node the view.

@@ -14,8 +14,9 @@
 | A client's map had no standby, and it asked only the silent owner for another | It asks the servers that its map lacks |
 | A client's idle connection to the standby had died, and was replaced only after 1.5 s | It is replaced when its first call times out |
 | A server that had restarted mirrored nothing until its earlier run was expelled | It stands by as soon as the map names its address |
+| The owner was cut off from its standby and the holders. Their leases ended after 10 s, and its shards moved after 16 | Without a standby it hands them over after about 8 s |
 
-A lease that ran out was a suspect, and was the cause in none of the runs that I read.
+Before the last fix, 3 of 500 seeds failed. In one of the other two, a flapping owner handed a shard to a server that had just been cut off. I did not find the third's cause. Afterwards none of 288 failed, but those were new runs.
 
 **The cost.** While a shard has no named standby, each commit is one more message from each holder to each other meta server.
 

@@ -12,3 +12,6 @@ It was left out since it added a call to each takeover, and seed 10000223 then f
 
 **The second fix.** The first page has the heads and 48 lists, which is all that a small pool has. Later pages have only keys. An heir then reads just the lists that its logs refer to, whoever made them, and a sweep reads none.
 The story is `NeitherAnHeirNorASweepReadsTheListsThatItDoesNotNeed`.
+
+**On one machine,** with 300 nodes on four shared cores, a meta server was killed soon after they had joined, once for each release. Puts resumed after 3.3 s in both, and no read failed, so this did not show the stall.
+etcd sent 2.3 MB meanwhile with 0.9 MB of lists for `217af9ec`, and 2.1 MB with 2.2 MB of lists after the fix.

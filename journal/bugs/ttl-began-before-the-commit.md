@@ -43,6 +43,7 @@ A prepared replica whose first date has passed is dropped, and its writer starts
 
 **The cost.** If a holder has failed too, nobody knows whether it served the object, or since when. That put now ends as *unavailable*, where it said *true*.
 
-**What is left.** If the shard changes hands a second time before the writer is back, the third owner sees only committed replicas, and keeps the first date. I saw this by reading.
+**A second handover** before the writer is back left the first date in place. I saw that by reading, and wrongly took it for rare: a tester, a model, got it for 18 of 120 puts with one SIGTERM in a stall.
+A prepared date is now a multiple of 64 ms, and no other is, so any later owner can tell, and ends that put as *unavailable*. A new field in the origin would have been refused by servers of the last release. The story is `NorIsOneWhoseShardChangesHandsAgainBeforeTheWriterIsBack`.
 
 **The tests.** `NorIfTheShardChangesHandsMeanwhile`, `NorIfThatTakesLongerThanTheTtl` and `APutWhoseDateNobodyKnowsIsNotAcknowledged` failed on 8 of 8 seeds before, and `AHolderThatTheNextOwnerCommitsGetsTheDateOfOneThatHadCommitted` on 7.

@@ -53,7 +53,9 @@ wire::Heard Roster::Heard() const {
   const Time now = loop_.Now();
   wire::Heard heard;
   for (const NodeInfo& node : nodes_) {
-    if (Hears(node, now) && !node.loses_large_packets()) heard.add_nodes(node.name_hash);
+    if (!Hears(node, now)) continue;
+    heard.add_nodes(node.name_hash);
+    if (node.loses_large_packets()) heard.add_nodes(node.name_hash);  // See Gossip::HeardWell.
   }
   std::ranges::sort(*heard.mutable_nodes());
   return heard;

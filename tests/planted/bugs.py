@@ -1006,6 +1006,12 @@ BUGS = [
         "removed += 0;",
     ),
     Bug(
+        "a node whose large packets are lost counts as silent",
+        "src/meta/roster.cc",
+        "if (!Hears(node, now)) continue;",
+        "if (!Hears(node, now) || node.loses_large_packets()) continue;",
+    ),
+    Bug(
         "expiry: a ttl begins before the commit",
         "src/meta/index/puts.cc",
         "StartTtl(*entry, put->ttl_ms);",

@@ -99,22 +99,27 @@ wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
 void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done) {
   call.set_for_pool(map_.pool_id());
   wire::Caller& server = WayTo(addressee, call);
+  const bool evades_denial = &server != &addressee && addressee.denied() && call.has_lookup();
   const bool may_go_round = &server == &addressee && CanBeForwarded(call);
-  server.Call(call, timeout, [this, &server, may_go_round, done = std::move(done)](wire::Message* answer) {
-    // The fault may lie with this one server's certificate or secrets.
-    if (answer == nullptr && may_go_round && server.denied() && !WaysRound(server).empty()) {
-      wire::Message retry = wire::ResponseMessage(wire::RETRY, server.last_error());
-      return done(&retry);
-    }
-    if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
-      // A later map is fetched at once, since calls may be going to a server that has handed their shard
-      // over.
-      const bool news =
-          wire::IsLaterVersion(answer->map_version(), map_) && !std::exchange(newer_map_exists_, true);
-      if (news || MayFetchMap()) FetchMap(server, kCallTimeout, [](bool) {});
-    }
-    done(answer != nullptr && answer->body_case() != wire::Message::BODY_NOT_SET ? answer : nullptr);
-  });
+  server.Call(call, timeout,
+              [this, &server, may_go_round, evades_denial, done = std::move(done)](wire::Message* answer) {
+                // The fault may lie with this one server's certificate or secrets.
+                const bool unanswered =
+                    answer == nullptr || answer->body_case() == wire::Message::BODY_NOT_SET;
+                if (unanswered &&
+                    (evades_denial || (may_go_round && server.denied() && !WaysRound(server).empty()))) {
+                  wire::Message retry = wire::ResponseMessage(wire::RETRY, server.last_error());
+                  return done(&retry);
+                }
+                if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
+                  // A later map is fetched at once, since calls may be going to a server that has handed
+                  // their shard over.
+                  const bool news = wire::IsLaterVersion(answer->map_version(), map_) &&
+                                    !std::exchange(newer_map_exists_, true);
+                  if (news || MayFetchMap()) FetchMap(server, kCallTimeout, [](bool) {});
+                }
+                done(unanswered ? nullptr : answer);
+              });
 }
 
 struct Router::Commit {
@@ -166,18 +171,16 @@ void Router::AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Lis
     return done(wire::ResponseMessage(wire::UNAVAILABLE, TwoPoolsMessage()).response(), true);
   wire::Caller* server = RouteFor(key_hash).owner;
   if (server == nullptr) return Unheard("no meta server is known to own the key", done);
-  // A denial would say that it had no effect.
-  const bool forwards_change =
-      (call.has_commit() || call.remove().has_version()) && Avoids(*server) && !WaysRound(*server).empty();
+  const bool forwarded = Avoids(*server) && !WaysRound(*server).empty();
   CallAboutKey(
       key_hash, *server, call,
-      [this, key_hash, server, forwards_change, done = std::move(done),
+      [this, key_hash, server, forwarded, done = std::move(done),
        listed = std::move(listed)](wire::Message* answer) {
         if (answer == nullptr) {
           const std::string& error = server->last_error();
           std::string reason = "the meta server " + server->address() + ": " +
                                (error.empty() ? "it may no longer own the key" : error);
-          if (!server->denied() || forwards_change) return Unheard(reason, done);
+          if (!server->denied() || forwarded) return Unheard(reason, done);
           Refresh();  // One whose certificate has expired hands its shards over.
           return done(wire::ResponseMessage(wire::DENIED, reason).response(), true);
         }

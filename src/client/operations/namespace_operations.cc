@@ -94,6 +94,7 @@ void ClearOperation::Ask(Shard& shard, Duration delay) {
     context_.router.AskOwner(shard.request.shard(), call,
                              lifetime_.Guard([this, &shard](const wire::Response& response, bool heard) {
                                if (!heard && shard.found == 0) shard.request.clear_term();
+                               shard.interrupted |= !heard && shard.found > 0;
                                Answered(shard, response);
                              }));
   });
@@ -102,7 +103,7 @@ void ClearOperation::Ask(Shard& shard, Duration delay) {
 void ClearOperation::Count(Shard& shard, const wire::Response& response) {
   uint64_t removed = shard.removed + response.removed();
   shard.found = std::max(shard.found, removed + response.to_remove());
-  shard.interrupted |= shard.found > 0 && response.answer() != wire::QUEUED && response.answer() != wire::OK;
+  shard.interrupted |= shard.found > 0 && response.answer() == wire::EXISTS;
   if (shard.interrupted && response.answer() == wire::OK) removed = shard.found;
   progress_.objects += removed - std::exchange(shard.removed, removed);
 }

@@ -18,6 +18,12 @@ constexpr size_t kAbortsRemembered = 256;
 // While one holder is this slow to commit, another may lose power unnoticed. So all are then asked again.
 constexpr Duration kConfirmCommitsAfter = 50ms;
 
+// An expiry that was only prepared is a multiple of this, and no other is. Replicas carry it unchanged, so
+// any later owner can tell.
+constexpr uint64_t kPreparedExpiryStep = 64;
+
+bool IsOnlyPrepared(uint64_t expires_ms) { return expires_ms != 0 && expires_ms % kPreparedExpiryStep == 0; }
+
 }  // namespace
 
 void Puts::WhenAll::operator()(bool published) const {
@@ -63,8 +69,13 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   }
   const Version in_doubt = wire::VersionOf(place.in_doubt());
   Entry* own = place.has_in_doubt() ? catalog_.Find(place.key(), in_doubt) : nullptr;
-  if (own != nullptr && own->phase == Entry::kLive && own->described)
-    return PlaceMissing(*own, place, writer_host);
+  if (own != nullptr && own->phase == Entry::kLive && own->described) {
+    wire::Message answer = PlaceMissing(*own, place, writer_host);
+    if (!answer.response().complete() || !IsOnlyPrepared(own->origin.expires_ms)) return answer;
+    return wire::ResponseMessage(
+        wire::UNAVAILABLE,
+        "its shard changed hands twice, so it may expire early: remove it and put it again");
+  }
   if (place.has_in_doubt() && reconciler_.WasEvictedYoung(in_doubt))
     return Exists(in_doubt, /*complete=*/true);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
@@ -200,6 +211,8 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
                   !commit.exact_replicas()};
   // For a later owner that has to finish the commit. It cannot tell whether this one had begun it.
   StartTtl(entry, commit.ttl_ms());
+  entry.origin.expires_ms =
+      (entry.origin.expires_ms + kPreparedExpiryStep - 1) / kPreparedExpiryStep * kPreparedExpiryStep;
   entry.size = manifest->size();
   entry.digest = manifest->Digest();
   entry.replica_set = std::move(replica_set);
@@ -215,6 +228,7 @@ void Puts::StartTtl(Entry& entry, uint64_t ttl_ms, std::optional<uint64_t> from_
   if (ttl_ms == 0) return;
   // The clock is rounded down, and no object may go early.
   entry.origin.expires_ms = from_ms.value_or(catalog_.UnixMillis()) + 1 + ttl_ms;
+  if (IsOnlyPrepared(entry.origin.expires_ms)) ++entry.origin.expires_ms;
   services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
 }
 

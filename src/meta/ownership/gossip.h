@@ -41,10 +41,11 @@ class Gossip {
   Lead Follow(const Lead& before, Duration elapsed, const wire::MemberRenewal& renewal) const {
     // A node that starts or stops is heard by one server a moment longer than by another.
     constexpr Duration kMoment = kLongestRedialPause + kHeartbeatInterval;
-    const auto& theirs = renewal.heard().nodes();
+    const std::vector<uint64_t> own = HeardWell(heard_);
+    const std::vector<uint64_t> theirs = HeardWell(renewal.heard());
     Lead lead;
-    if (std::ranges::includes(heard_.nodes(), theirs)) return lead;
-    if (!std::ranges::includes(theirs, heard_.nodes())) lead.missing_for_ = before.missing_for_ + elapsed;
+    if (std::ranges::includes(own, theirs)) return lead;
+    if (!std::ranges::includes(theirs, own)) lead.missing_for_ = before.missing_for_ + elapsed;
     if (lead.missing_for_ < kMoment) lead.length_ = before.length_ + (lead.missing_for_ > 0s ? 0s : elapsed);
     return lead;
   }
@@ -63,6 +64,14 @@ class Gossip {
   }
 
  private:
+  // A node is listed twice if only its small packets arrive. It is not silent, but its owner learns nothing.
+  static std::vector<uint64_t> HeardWell(const wire::Heard& heard) {
+    std::vector<uint64_t> well;
+    for (const uint64_t node : heard.nodes())
+      !well.empty() && well.back() == node ? well.pop_back() : well.push_back(node);
+    return well;
+  }
+
   Roster& roster_;
   wire::Heard heard_;
   std::vector<uint64_t> digests_;

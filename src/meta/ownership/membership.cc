@@ -320,6 +320,15 @@ void Membership::set_reception(Reception::Count count) {
   }
 }
 
+// An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
+bool Membership::IsBetterInformed(const Watch& other) const {
+  if (other.unsteady) return false;
+  // Without a standby nobody renews that node's leases, so the shards must have moved before they end.
+  const bool unmirrored = loop_.Now() < unmirrored_until_;
+  const Duration patience = unmirrored || cut_off() ? 2 * kRenewalInterval : kLease;
+  return other.lead.length() >= patience && other.nodes >= nodes_up_;
+}
+
 // Only by a member that may own shards, so there is always one left that does.
 bool Membership::Outdone(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.members(), [&](const wire::Member& other) {
@@ -327,10 +336,8 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
     if (other.id() == id_ || other.leaving() || other.cut_off() || watch == watches_.end()) return false;
     const size_t theirs = watch->second.nodes;
     const bool steadier = !watch->second.unsteady && !Steady();
-    // An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
-    const bool better_informed =
-        watch->second.lead.length() >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
-    return better_informed || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
+    return IsBetterInformed(watch->second) || theirs > 2 * UsableNodes() ||
+           (steadier && 2 * theirs > nodes_up_);
   });
 }
 

@@ -68,6 +68,8 @@ class Membership {
   // The shard has opened. From then on, a log that is missing has been lost.
   void NoteLogged(uint32_t shard);
   void ComplainOfLostLogs();
+  // A shard's view names no standby, though the map has one. It is said again every second.
+  void NoteUnmirrored() { unmirrored_until_ = loop_.Now() + 2 * kHeartbeatInterval; }
 
   // Tries to write it into the map, until the revision that it follows has passed or another is proposed.
   void ProposeQuota(const wire::QuotaCall& call);
@@ -136,6 +138,7 @@ class Membership {
   // another.
   bool Steady() const { return steadiness_.Steady(loop_.Now()) && !certificate_expired(); }
   bool Outdone(const wire::PoolMap& map) const;
+  bool IsBetterInformed(const Watch& other) const;
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;
   const Watch* SilentWatchOf(const wire::Member& member) const;
@@ -186,6 +189,7 @@ class Membership {
   bool only_dozed_ = false;
   Time complained_of_logs_ = kLongAgo;
   Time outdone_since_ = kNever;
+  Time unmirrored_until_ = kLongAgo;
   Steadiness steadiness_;
   RestoreWatch restores_;
   Histogram renewal_waits_;

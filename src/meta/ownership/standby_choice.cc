@@ -25,6 +25,7 @@ const wire::View::Server* StandbyChoice::Choose() {
       on_change_();
     }));
   }
+  if (wanted != nullptr && state_ != State::kNamed) services_.membership.NoteUnmirrored();
   return state_ == State::kNamed ? &standby_ : nullptr;
 }
 

@@ -69,6 +69,7 @@ def test_reads_get_round_a_meta_server_with_a_bad_certificate(start_pool) -> Non
 
 def test_changes_and_misses_get_round_a_meta_server_with_a_bad_certificate(start_pool) -> None:
     with spoil_certificate(start_pool(tls=True), "meta:0") as pool:
+        assert pool.put_many({f"many{i}": b"x" for i in range(600)}, PATIENCE) == [True] * 600
         for key in (f"k{i}" for i in range(40)):
             assert pool.put(key, b"x", timeout=PATIENCE)
             assert pool.remove(key, timeout=PATIENCE)

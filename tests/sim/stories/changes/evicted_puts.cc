@@ -53,6 +53,14 @@ TEST_P(EvictedPut, IsMadeGoodAfterASlowCommit) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+// A known issue. To the next owner it looks as if it had been read and removed.
+TEST_P(EvictedPut, StillGivesUpIfItsShardChangesHands) {
+  const Call& put = EvictDuringCommit();
+  RestartMetas();
+  Heal();
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+}
+
 TEST_P(EvictedPut, WaitsForRoomThatAnotherPutHolds) {
   const Call& put = EvictDuringCommit();
   PutRival();

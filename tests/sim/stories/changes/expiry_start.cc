@@ -80,6 +80,16 @@ TEST_P(ExpiryStart, APutWhoseDateNobodyKnowsIsNotAcknowledged) {
   EXPECT_CODE(sim->Await(put), kUnavailable);
 }
 
+TEST_P(ExpiryStart, NorIsOneWhoseShardChangesHandsAgainBeforeTheWriterIsBack) {
+  const Call& put = BeginPutThroughAStall(/*ttl=*/30s, /*stall=*/3s);
+  UntilDecided("k");
+  CutFromMetas(Client(0));
+  Until([&] { return NodesWith("k", node::Stage::kPrepared).empty(); });
+  RestartMetas();
+  Heal();
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+}
+
 TEST_P(ExpiryStart, NorDoesAWaitForAHolderToPrepare) {
   Begin();
   const Call& put = BeginPut(1s);

@@ -36,6 +36,20 @@ TEST_P(Story, AnOwnerHandsOverForAsLongAsItLosesANodesLargePackets) {
   Until([&] { return !any_cut_off(); });
 }
 
+TEST_P(Story, ANodeIsNotSilentWhileOnlyItsSmallPacketsReachOneServer) {
+  Begin({.nodes = 3, .shards = 8});
+  for (int i = 0; i < 300; ++i) sim->Put(0, std::to_string(i), 10, 30s, /*replicas=*/1);
+  sim->AwaitCalls();
+  const Program& node = sim->nodes()[0];
+  Cut(node, sim->metas()[1]);
+  sim->network().narrow = {{node.id(), sim->metas()[0].id()}};
+  sim->network().ResetConnections(node.id(), 100);
+  sim->RunFor(40s);
+  for (int i = 0; i < 60; ++i)
+    EXPECT_NE(sim->Await(sim->Stat(1, std::to_string(i), 200ms)).status.code(), Code::kMiss);
+  sim->network().narrow = {};
+}
+
 TEST_P(Story, ANodeWhosePortDropsPacketsIsGivenUpWithinTenSeconds) {
   Begin();
   Put("k");

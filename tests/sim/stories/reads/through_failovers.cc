@@ -109,9 +109,19 @@ TEST_P(Story, ReadsGoOnThoughTheOwnerIsCutOffFromItsStandbyAndTheReader) {
   EXPECT_CODE(Read("old", 1), kOk);
 }
 
+TEST_P(Story, NoLeaseRunsOutThoughTheOwnerIsCutOffFromItsStandbyAndTheHolder) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  sim->RunFor(GetParam() * 125ms);
+  Cut(Owner("k"), Standby("k")), Cut(Owner("k"), *Holders("k")[0]);
+  sim->Put(0, "other", 10, 30s);  // The owner then does without its standby.
+  for (int i = 0; i < 50; ++i, sim->RunFor(500ms)) EXPECT_CODE(Read("k", 1), kOk);
+}
+
 TEST_P(Story, AReaderFindsAStandbyThatHasJoinedSinceItsLastCall) {
   Begin({.shards = 1});
   Program &owner = Owner("k"), &standby = Standby("k");
+  Read("k", 1);
   sim->Leave(standby);
   sim->RunFor(3s);
   Read("k", 1);
@@ -136,6 +146,21 @@ TEST_P(Story, AReaderGivesUpAConnectionToTheStandbyThatDiedWhileItWasIdle) {
   sim->RunFor(10s);
   sim->Pause(owner);
   EXPECT_CODE(Read("k", 1), kOk);
+}
+
+// A known issue: the read should succeed. The standby polls the new view, which two of its nodes never got.
+TEST_P(Story, ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread) {
+  Begin({.shards = 1});
+  Put("k");
+  Program& owner = Owner("k");
+  Cut(owner, sim->nodes()[0]), Cut(owner, sim->nodes()[1]);
+  sim->AddNode();
+  sim->RunFor(1500ms);
+  sim->Kill(owner, /*lose_power=*/true);
+  sim->ledger().Close();
+  sim->RunFor(12s);
+  EXPECT_FALSE(Read("k", 1).ok());
+  sim->ledger().Reopen();
 }
 
 // A known issue: the read should succeed. No server that runs has an index until the takeover.
