@@ -100,6 +100,7 @@ constexpr FieldLimit kNodeHeartbeat[] = {
     Address(NodeHeartbeat::kAddressFieldNumber),
     Text(NodeHeartbeat::kDomainFieldNumber),
     Nested(NodeHeartbeat::kRoomFieldNumber),
+    Bytes(NodeHeartbeat::kDrivesFieldNumber, sizeof(uint64_t) * kMaxItemsPerReport),
     Address(NodeHeartbeat::kDialedFieldNumber),
     Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kHotFieldNumber, kHot))};
 constexpr FieldLimit kItem[] = {
