@@ -12,6 +12,8 @@ constexpr size_t kBlocksPerWrite = 256;
 constexpr size_t kMaxWritesAtOnce = 4;
 constexpr Duration kRestAfterFailure = 10s;
 constexpr Duration kSpentFor = 10s;
+// A block is bad if its write has failed so often, on a drive that takes labels.
+constexpr int kFailuresOfABadBlock = 3;
 
 // Copies blocks of an object as the format has them.
 void CopyBlocks(const StoredObject& object, uint64_t first, Buffer into) {
@@ -92,6 +94,7 @@ void DiskLog::Pump() {
     summary_.clear();
     summary_bytes_ = kEmptySummaryBytes;
     next_block_ = summarized_ = 0;
+    summary_is_bad_ = false;
   }
 }
 
@@ -100,14 +103,22 @@ void DiskLog::Pump() {
 void DiskLog::BeginSegment() {
   const auto before = std::exchange(next_segment_, kBeginning);
   if (before == kBeginning) return;
-  if (before == kNotBegun) ++segments_begun_, ++segments_of_this_run_;
+  // Never two in a row, or a drive that takes only labels would give up all its objects.
+  const bool skips = starts_failed_ >= kFailuresOfABadBlock && !std::exchange(skipped_, true);
+  if (before == kNotBegun || skips) ++segments_begun_, ++segments_of_this_run_;
   const uint64_t sequence = segments_begun_ - 1;
   const bool reused = sequence >= geometry_.segment_count;
   if (reused) owner_.SegmentReused(*this, current_->job.copy->version);
   const Drive::Done begun = [this](int error) {
     next_segment_ = error == 0 ? kNotBegun : kFailedToBegin;
     next_block_ = error == 0 ? 1 : 0;
-    if (error != 0) owner_.Saved(std::exchange(current_, nullptr)->job, false);
+    if (error == 0) {
+      starts_failed_ = 0;
+      skipped_ = false;
+      return;
+    }
+    starts_failed_ += std::exchange(labelled_at_failure_, labelled_) != labelled_ ? 1 : 0;
+    owner_.Saved(std::exchange(current_, nullptr)->job, false);
   };
   const Drive::Done start = [this, sequence, reused, begun](int error) {
     if (error != 0) return begun(error);
@@ -151,7 +162,7 @@ bool DiskLog::Fill(Write& write) {
 // Room is left for the current object's listing, in case it ends here.
 uint64_t DiskLog::BlocksLeftInSegment() const {
   const uint64_t summary = BlocksFor(summary_bytes_ + SummaryBytesOf(current_->job));
-  if (summary > geometry_.max_summary_blocks()) return 0;
+  if (summary_is_bad_ || summary > geometry_.max_summary_blocks()) return 0;
   return geometry_.segment_blocks - std::min(geometry_.segment_blocks, next_block_ + summary);
 }
 
@@ -237,18 +248,38 @@ void DiskLog::ContinueLabels() {
   label->number = last_stored_ = std::max(label->number, last_stored_ + 1);
   label->run = run_;
   label->spent = wear_.Spent(owner_.Now());
-  const Drive::Done write = FlushAnd([this, label, end](int error) {
-    if (error != 0) return end(error);
-    std::optional<BlockBuffer> frame = EncodeLabel(geometry_, *label);
-    if (frame) return WriteFrame(geometry_.EndOfLabel(label_slot_), std::move(*frame), FlushAnd(end));
-    if (label_tried_ == labelled_)
-      spdlog::error("{} is too small to keep its objects through a restart in a pool with so many shards",
-                    name());
-    end(EFBIG);
+  const auto write = [this, label](const Drive::Done& then) {
+    const Drive::Done flushed = [this, label, then](int error) {
+      if (error != 0) return then(error);
+      std::optional<BlockBuffer> frame = EncodeLabel(geometry_, *label);
+      if (frame) return WriteFrame(geometry_.EndOfLabel(label_slot_), std::move(*frame), FlushAnd(then));
+      if (label_tried_ == labelled_)
+        spdlog::error("{} is too small to keep its objects through a restart in a pool with so many shards",
+                      name());
+      then(EFBIG);
+    };
+    FlushAnd(flushed)(0);
+  };
+  if (summarized_ < summary_.size() && !summary_is_bad_) return SummarizeAndLabel(write, end);
+  // A summary may be on its way.
+  Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = [write, end](int) { write(end); }}));
+}
+
+// A summary that keeps failing, also just after a label has been written, lies in a bad block. Its segment
+// then takes no more objects, and those that it has do not outlive a restart.
+void DiskLog::SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end) {
+  const Drive::Done try_again = [this, write_label, end, segment = segments_begun_.load()](int label_error) {
+    if (label_error != 0 || segment != segments_begun_ || next_block_ == 0) return end(label_error);
+    WriteSummary([this, write_label, end](int error) {
+      summary_is_bad_ = error != 0;
+      write_label(end);
+    });
+  };
+  WriteSummary([this, write_label, end, try_again](int error) {
+    if (error != 0 && ++summaries_failed_ < kFailuresOfABadBlock) return end(error);
+    summaries_failed_ = 0;
+    write_label(error == 0 ? end : try_again);
   });
-  if (summarized_ < summary_.size()) return WriteSummary(write);
-  Submit(std::make_shared<Write>(
-      Write{.buffer = BlockBuffer(1), .then = write}));  // A summary may be on its way.
 }
 
 void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {

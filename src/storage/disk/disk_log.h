@@ -19,6 +19,8 @@ namespace rangewell::storage {
 
 class DiskLog {
  public:
+  static constexpr Duration kStalledAfter = 5s;
+
   struct Job {
     std::shared_ptr<DiskCopy> copy;  // The log fills in its fragments.
     Holding holding;
@@ -98,7 +100,7 @@ class DiskLog {
   // For one thread, a few times a second. It has failed reads tried again. Says how many calls in a row have
   // found reads waiting or failing, and none succeed since the last.
   int CountStill();
-  // Fails the reads that are waiting. The drive is then stalled until a read succeeds.
+  // Fails the reads that are waiting. The drive is then stalled until a read succeeds within kStalledAfter.
   void GiveUpReads();
   bool stalled() const { return stalled_; }
 
@@ -143,6 +145,7 @@ class DiskLog {
   uint64_t BlocksLeftInSegment() const;
   void WriteSummary(Drive::Done then = {});
   void ContinueLabels();
+  void SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end);
   void EndLabel(uint64_t number, uint64_t saves, int error);
   void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
   void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
@@ -154,6 +157,7 @@ class DiskLog {
   bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
   void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
               int error);
+  void Probe(const std::vector<Drive::Transfer>& transfers, const std::function<bool()>& check);
   void NoteAnswer();
 
   Owner& owner_;
@@ -189,6 +193,12 @@ class DiskLog {
   WearBudget wear_;
   uint64_t next_block_ = 0;  // In the last segment that was begun. 0 once that has ended.
   enum { kNotBegun, kBeginning, kFailedToBegin } next_segment_ = kNotBegun;
+  // Failures of one segment's start, each after a label that succeeded, and that label at the last of them.
+  int starts_failed_ = 0;
+  uint64_t labelled_at_failure_ = 0;
+  bool skipped_ = false;  // No segment has been begun since one was.
+  int summaries_failed_ = 0;  // In a row.
+  bool summary_is_bad_ = false;
   std::shared_ptr<Saving> current_;
   std::deque<std::shared_ptr<Write>> writes_;  // Those under way, in order.
   std::vector<Listing> summary_;
@@ -204,6 +214,7 @@ class DiskLog {
   KeptLabel durable_;         // Without a frame.
   bool moves_unflushed_ = false;
   std::set<Version> suspects_;  // Those that are being read again.
+  bool probing_ = false;
   Rereads rereads_;
 
   const std::shared_ptr<Drive> drive_;

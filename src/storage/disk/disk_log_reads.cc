@@ -39,7 +39,13 @@ void DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::fu
     bytes_being_read_ -= bytes;
     counters_.read_waits.Add(owner_.Now() - began);
     const bool failed = error != 0 && error != Drive::kCutShort;
-    failed ? Reread(copy, transfers, check, error) : NoteAnswer();
+    if (failed) {
+      Reread(copy, transfers, check, error);
+    } else if (!stalled_ || owner_.Now() < began + kStalledAfter) {
+      NoteAnswer();
+    } else if (!std::exchange(probing_, true)) {
+      Probe(transfers, check);
+    }
     std::unique_lock ending(reads_mutex_);
     const auto reading = reads_.extract(number);
     ending.unlock();
@@ -70,6 +76,14 @@ void DiskLog::Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers
     failing_ = !suspects_.empty();
     NoteAnswer();
     Judge(*copy, last_error, check);
+  });
+}
+
+// No reader gets anything from a drive that answers only once they have been given up. `check` has the buffer.
+void DiskLog::Probe(const std::vector<Drive::Transfer>& transfers, const std::function<bool()>& check) {
+  drive_->Submit(transfers, [this, transfers, check, began = owner_.Now()](int) {
+    probing_ = stalled_ && owner_.Now() >= began + kStalledAfter;
+    probing_ ? Probe(transfers, check) : NoteAnswer();
   });
 }
 

@@ -659,6 +659,109 @@ TEST_F(StoreWithDisk, ABadBlockOfADriveThatOtherwiseReadsCostsOnlyWhatLiesInIt) 
   EXPECT_TRUE(!Has(0) && Saved().size() == saved.size() - 1);
 }
 
+class StoreWithBadBlock : public StoreWithDisk {
+ protected:
+  StoreWithBadBlock() {
+    Start(4 * kMiB, 16 * kMiB);
+    PutAndLabel(300);
+  }
+
+  storage::Geometry geometry() { return store_->disk()->tier().logs()[0]->geometry(); }
+  void SpoilBlockBefore(uint64_t end) { drives_[0]->unwritable = {end - storage::kBlockBytes, end}; }
+  void PutAndLabel(int count) {
+    for (; count > 0; --count, now_ += 1s) Put(), Label();
+  }
+
+  void ExpectTheLogToComeRoundAndOutliveARestart() {
+    PutAndLabel(600);
+    const std::set<uint64_t> saved = Saved();
+    EXPECT_GT(*saved.begin(), puts_ - 300);
+    Restart();
+    EXPECT_TRUE(std::ranges::includes(saved, Saved()) && AllAreSound());
+    EXPECT_GT(Saved().size(), 100U);
+  }
+};
+
+TEST_F(StoreWithBadBlock, ASegmentWhoseStartCannotBeWrittenIsSkipped) {
+  SpoilBlockBefore(geometry().OffsetOf(3, 1));
+  ExpectTheLogToComeRoundAndOutliveARestart();
+}
+
+TEST_F(StoreWithBadBlock, OneWhoseSummaryCannotBeWrittenIsEnded) {
+  SpoilBlockBefore(geometry().OffsetOf(3, geometry().segment_blocks));
+  ExpectTheLogToComeRoundAndOutliveARestart();
+}
+
+TEST_F(StoreWithBadBlock, ADriveThatTakesOnlyLabelsDoesNotGiveUpOneSegmentAfterAnother) {
+  const size_t saved = Saved().size();
+  drives_[0]->unwritable = {geometry().EndOfLabel(1), UINT64_MAX};
+  PutAndLabel(1000);
+  EXPECT_GE(Saved().size(), saved - size_t{2} * 12);
+  EXPECT_TRUE(AllAreSound());
+}
+
+// A known issue. To write over the only sound label would put all the drive's objects at risk.
+TEST_F(StoreWithBadBlock, ALabelThatCannotBeWrittenStillStopsAllSaves) {
+  SpoilBlockBefore(geometry().EndOfLabel(0));
+  PutAndLabel(2);
+  const std::set<uint64_t> saved = Saved();
+  PutAndLabel(300);
+  EXPECT_EQ(Saved(), saved);
+}
+
+TEST_F(StoreWithDisk, ADriveStaysStalledUntilItAnswersInTime) {
+  Start(4 * kMiB, 16 * kMiB);
+  Put(), PushOut(Put());
+  storage::DiskLog& log = OnDisk(0)->log;
+  const DiskRead read(OnDisk(0), {{0, kSize}});
+  log.CountStill();
+  log.GiveUpReads();
+  for (int still = 2; still < 5; ++still) {
+    now_ += 6s;
+    drives_[0]->RunOne(0);
+    ASSERT_TRUE(log.stalled());
+    EXPECT_EQ(log.CountStill(), still);
+  }
+  RunDrives();
+  EXPECT_TRUE(!log.stalled() && ReadFromDisk(0));
+}
+
+// These two are known issues.
+TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsStillNotGivenUp) {
+  Start(4 * kMiB, 16 * kMiB);
+  Put(), PushOut(Put());
+  storage::DiskLog& log = OnDisk(0)->log;
+  for (int reads = 0; reads < 10; ++reads) {
+    const DiskRead read(OnDisk(0), {{0, kSize}});
+    for (int ticks = 1; ticks <= 16; ++ticks, now_ += 250ms) ASSERT_EQ(log.CountStill(), ticks);
+    RunDrives();
+  }
+}
+
+TEST_F(StoreWithDisk, ReadsThatWereAbandonedStillKeepADriveBusy) {
+  Start(8 * kMiB, 32 * kMiB);
+  PushOut(Put(2 * kMiB));
+  const storage::DiskPin copy = OnDisk(0);
+  for (int i = 0; i < 200; ++i) const DiskRead abandoned(copy, {{0, 2 * kMiB}});
+  EXPECT_TRUE(copy->log.overloaded(/*read_has_begun=*/false));
+}
+
+TEST_F(StoreWithDisk, TakingInWhatAScanHasFoundIsNoStall) {
+  Start(4 * kMiB, 16 * kMiB);
+  PushOut(Put()), Label();
+  store_.reset();
+  Start(4 * kMiB, /*drive_bytes=*/0, /*drives=*/0);
+  storage::DiskLog& log = *store_->disk()->tier().logs()[0];
+  int still = 0;
+  const auto scanned_slowly = [&](const std::string& control) {
+    while (still < 100) still = log.CountStill();
+    return StampsIn(control);
+  };
+  store_->disk()->Recover(scanned_slowly, [&] { still = log.CountStill(); });
+  RunDrives();
+  EXPECT_EQ(still, 1);
+}
+
 TEST_F(StoreWithDisk, OfTwoLabelsThatReachTheDriveInReverseTheLaterStays) {
   Start(4 * kMiB, 16 * kMiB);
   BeginLabels("first"), BeginLabels("second");

@@ -7,6 +7,7 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <filesystem>
@@ -142,6 +143,23 @@ TEST_F(DriveFolder, ASizeThatCannotBeHadLeavesTheFileAsItWas) {
   std::string word;
   std::ifstream(path) >> word;
   EXPECT_EQ(word, "kept");
+}
+
+// A thread that waits for a stalled drive outlives a kill, and with it every descriptor that it has.
+TEST_F(DriveFolder, ThreadsThatWaitForADriveHaveNoOtherDescriptor) {
+  if (syscall(SYS_close_range, INT_MAX, INT_MAX, 0) != 0) GTEST_SKIP() << "close_range is not allowed here";
+  const io::Descriptor other(open(folder_.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto drive = ThreadDriveOn(std::move(*OpenDriveFile(folder_, 16 * kMiB)));
+  const auto waits_without_it = [&](const std::filesystem::path& task) {
+    std::string name;
+    std::ifstream(task / "comm") >> name;
+    return name == "disk" && !std::filesystem::exists(task / "fd" / std::to_string(other.number()));
+  };
+  const auto count = [&] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"), waits_without_it);
+  };
+  for (int tries = 0; tries < 3000 && count() < 32; ++tries) std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(count(), 32);
 }
 
 class Drives : public DriveFolder, public testing::WithParamInterface<bool> {
