@@ -49,7 +49,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
 | [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |
 | [drives-in-doubt.md](drives-in-doubt.md) | Knowing a drive again after a restart, and holding one that does not answer |
-| [named-drives.md](named-drives.md) | Waiting for a drive that is left out: a design, not yet in the product |
+| [named-drives.md](named-drives.md) | Waiting for a drive that is left out |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
@@ -154,11 +154,13 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
 - [audit-certificate-never-taken-up.md](bugs/audit-certificate-never-taken-up.md): The audit's `wrong_certificate` no longer reached its case
+- [bad-block-rests-a-drive.md](bugs/bad-block-rests-a-drive.md): One bad block stopped all writes to a drive
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
 - [closed-connection-ended-a-live-read.md](bugs/closed-connection-ended-a-live-read.md): A slow read lost its object when it changed connections
 - [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
+- [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
 - [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
 - [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
@@ -209,7 +211,6 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [deaf-owner-keeps-its-shards.md](bugs/deaf-owner-keeps-its-shards.md): An owner that misses one node can still keep its shards
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
-- [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that is left out for 2 s is emptied, where the manual says 15 (open)
 - [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
@@ -384,6 +385,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [short-prefills-lengthened-loads.md](bugs/short-prefills-lengthened-loads.md): After hits in its own cache, vLLM waited far too long for a slow load
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
+- [slow-drive-never-given-up.md](bugs/slow-drive-never-given-up.md): A drive that answered too late for any reader was never given up
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long
@@ -401,7 +403,6 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [first-page-stops-the-pool.md](bugs/first-page-stops-the-pool.md): Flipped bits in a SQLite ledger's first page stopped the pool
 - [socket-names-taken.md](bugs/socket-names-taken.md): Another user took a socket's name, and a node lost its memory or its clients
 - [hangup-frees-kept-memory.md](bugs/hangup-frees-kept-memory.md): SIGHUP freed a node's memory though it had a custodian
-- [bad-block-rests-a-drive.md](bugs/bad-block-rests-a-drive.md): One bad block stops all writes to a drive (open)
 - [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log froze a server
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records

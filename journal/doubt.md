@@ -19,7 +19,7 @@ A replica is either served or destroyed, so each doubt ends in a dead version or
 | A wipe that the pool notices brings removed objects back | `AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted` | 2a |
 | A wrong date and a restore undo later changes | `AWrongDateUndoesNoRemoveThatIsMadeAfterARestore` | 2b |
 | Three mishaps undo a remove | `NorOneThatComesJustAfterAHandover` | 2b |
-| A disk that is left out is emptied | `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` | 3 |
+| A disk that is left out is emptied | `OneThatIsLeftOutIsAwaited` | 3, [in the product](named-drives.md) |
 | One lost write costs an absent node a shard | `OneLostWriteCostsAnAbsentNodeOnlyThatKey` | 4 |
 | A disk that missed nothing is not served after a wipe | `ARunningServerVouchesForTheDiskOfItsOnlyNode` | 4 |
 

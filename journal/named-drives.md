@@ -1,22 +1,42 @@
 # Drives have names in the log
 
-**Nothing on this page is in the product.** It is a design for step 3 of [doubt.md](doubt.md), which mends [the disk that is left out](bugs/disk-left-out-for-two-seconds.md). It has not been compiled or tested.
+This is step 3 of [doubt.md](doubt.md), in `meta/ownership/named_drives`. A model built it.
+
+## The problem
+
+The checkpoint waited for the labels of nodes, and knew nothing of drives. Once a node ran without one, changes left no tombstones for it, and [it had to be emptied](bugs/disk-left-out-for-two-seconds.md) when it came back.
 
 ## The design
 
-1. A node's heartbeat has the ids of its drives: those with replicas, held ones included, and the empty ones. A drive that has not been read yet is in neither list.
-2. The log's head refers to one more list, of the drives with replicas. Each has the hash of its last node's address, so that `forget ADDRESS` still ends the wait. That is 16 bytes a drive, and the list does not change when a node restarts.
-3. A named drive is *left out* if no node that `Checkpoints::OldestLabel` counts has reported it. The checkpoint then stands still.
-4. A drive is struck off when a node reports it empty or says goodbye, when it is forgotten, or when the base passes the moment at which it was first missed. A repair clears the list, since it bars every label.
-5. `status` names drives that have been left out for 5 s.
+1. A node's heartbeat has the ids of the drives that it has read.
+2. The log's head refers to a list of them. Each has the hash of its last node's address, so that `forget ADDRESS` still ends the wait, and that node's run, so that an earlier run's goodbye cannot strike it off.
+3. A named drive is *left out* if no node whose label counts has reported it. The checkpoint then stands still. So it does while a repaired log awaits nodes that nobody can name, since it has lost their drives' names too.
+4. A drive is struck off when its node is drained or stops with nothing on it, when it is forgotten, or when the base passes the moment at which this owner first missed it.
+5. `status` names a drive that has been left out for 5 s.
+
+All this only ever holds the checkpoint back, which is safe wherever that stands. So a mistake here can cost a disk or some speed, but cannot revive an object.
+
+| Other option | Why not |
+| --- | --- |
+| A longer grace | A timer would still destroy |
+| The ids in the head | It is written with every entry: 19 KB for 600 nodes with four drives each |
+| Only their count and sum in the head | A new owner could not tell a drive that was added from one that is missing |
+| Name only drives that have replicas, as first designed | A drive's first objects would be unprotected until two more heartbeats. The price is that an empty drive is awaited too, after a crash |
+| Ids as single numbers, which `217af9ec` ignores | It takes only 64 numbers in a message |
 
 ## Traps
 
-- **`217af9ec` refuses a heartbeat with an unknown field that has a length.** So a server must say that it takes these, and a stream's first heartbeat names no drives. Its drives must count as left out meanwhile: covering them by address would let the checkpoint pass at any reconnection.
-- **That release also sweeps the new list away.** A head whose list of drives is missing must not count as damaged.
-- **A node that is up but not yet attached** may have brought other drives than those whose label it last reported.
-- **The 15 s between checkpoints** must not delay the naming.
+- **`217af9ec` refuses a heartbeat with an unknown field that has a length.** So a server says that it takes these, and a stream's first heartbeat names no drives. They count as left out meanwhile.
+- **That release also sweeps the new list away.** A head whose list of drives is missing does not count as damaged. So drives are sure to be awaited only once every server is upgraded.
+- **A node that is not attached** may have brought other drives than those whose label it last reported. It stops the checkpoint too.
+- **The 15 s between checkpoints** do not delay the naming, which is looked at every second.
 
 ## The cost
 
-A drive that is replaced or reformatted makes puts wait for the ledger, as an absent node does, until `forget absent` or until the log turns over.
+A drive that is replaced or reformatted without a drain makes puts wait for the ledger after the next takeover, as an absent node does, until `forget absent` or until the log turns over.
+Each start of a node with disks writes one more list, of about 30 bytes for each drive in the pool. Neither was timed.
+
+## What is left
+
+A copy of a drive has the original's id, and the pool never hears that it was made. While the original runs, the checkpoint passes the copy's label after about 10 s.
+Keeping the checkpoint half a minute behind would only move that limit, and make every put wait for the ledger that much longer after each takeover. It was not built.

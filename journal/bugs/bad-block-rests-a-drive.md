@@ -1,9 +1,18 @@
-# One bad block stops all writes to a drive (open)
+# One bad block stopped all writes to a drive
 
-**Who found it.** A tester, a model, by reading. A second reading agrees, but nobody has reproduced it.
+**Who found it.** A tester, a model, by reading. A fake drive then showed it.
 
-**The cause.** After a failure, `DiskLog::BeginSegment` tries the same segment again. If its first block can never be written, the drive rests for 10 s at a time, for ever.
+**The cause.** After a failure, `DiskLog::BeginSegment` tried the same segment again. If its first block could never be written, the drive rested for 10 s at a time, for ever.
+A segment's summary and the labels have fixed places too. A summary that failed also failed its label, and was tried again with the next.
 
-**The fix to try.** Skip that segment once it has failed twice while labels could be written. It would keep its old start and summary, so first check what a scan makes of those, and that a drive which fails every write does not give up one segment's objects after another.
+**The fix.** A block counts as bad after three failures on a drive that takes labels.
 
-**The test.** No test yet.
+- A segment whose start is bad is skipped. It keeps its old start and summary, which a scan ignores once the next segment has begun. Two in a row are never skipped, or a drive that takes only labels would give up all its objects.
+- A segment whose summary is bad is ended. Its objects are served, but do not outlive a restart. The summary gets one more try after the label, since the drive may have recovered just then.
+
+**The tests.** `ASegmentWhoseStartCannotBeWrittenIsSkipped` and `OneWhoseSummaryCannotBeWrittenIsEnded` failed before. `ADriveThatTakesOnlyLabelsDoesNotGiveUpOneSegmentAfterAnother` guards the limit.
+
+## Still open
+
+A bad block under one of the two labels. Both cures that need no new format risk objects, where today none is lost. Writing over the other label leaves none if that write is torn.
+Saving without labels overwrites objects that would outlive a crash with ones that would not. `ALabelThatCannotBeWrittenStillStopsAllSaves` shows it.

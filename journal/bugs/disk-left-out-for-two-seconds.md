@@ -1,6 +1,4 @@
-# A disk that is left out for 2 s is emptied, where the manual says 15
-
-**This bug is open.**
+# A disk that was left out for 2 s was emptied
 
 **Who found it.** A tester who checked a record of clients' calls, a model.
 
@@ -8,6 +6,6 @@
 
 **The cause.** There is no grace. `Checkpoints::OldestLabel` stops counting the missing disk's label as soon as the new run reports its own. The 15 s only space two checkpoints apart, so the next can pass the label within a second, and `DiskLabels::Judge` then disowns that shard. This was read, and the node's warning agrees.
 
-**The fix to try.** Name drives in the log, and have the checkpoint wait for each: step 3 of [doubt.md](../doubt.md).
+**The fix.** [The log names drives](../named-drives.md), and the checkpoint waits for each. A copy of a running disk [is still not awaited](../named-drives.md#what-is-left).
 
-**The test.** `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` has the long absence. No test yet has the short one.
+**The tests.** `OneThatIsLeftOutIsAwaited`, `OneThatIsLeftOutMayReturnOnAnotherNodeOfAPoolThatHadNoneMeanwhile` and `ButItIsNotForgottenWithAnotherNode` failed on all four seeds while nodes named no drives.

@@ -21,11 +21,11 @@ The last fails without the roster's check, and `KeptMemoryBringsBackNothingFromA
 In a throwaway trial, the simulator swapped in copies of any node's disks during restarts with kept memory. Of 1,500 seeds from 25,000,000, none brought a version back or lost one.
 One made a needless repair after a cold takeover. The likely cause is an older rule: once a node has lost some of its disks' replicas, all that it lacks counts as lost, and not as shed.
 
-## Still open
+## Left open at the time
 
-A disk is emptied once a node has run at its address without it for about 15 s. The checkpoint then passes its label, and changes leave no tombstones for it. Believing it after that would bring removed objects back.
+A disk was emptied once a node has run at its address without it for about 15 s. The checkpoint then passes its label, and changes leave no tombstones for it. Believing it after that would bring removed objects back.
 
 The only cure is to hold the checkpoint back. But an owner cannot tell a disk that will return from one that was thrown away, and its roster has no entry for a run that has a successor.
-Every replaced drive would make each put wait for the ledger until an operator forgot it. That needs a name for each disk in the log, and a command. `OneIsStillEmptiedIfItsNodeHasRunWithoutIt` asserts the loss.
+Every replaced drive would make each put wait for the ledger until an operator forgot it. That needs a name for each disk in the log, and a command. [That has since been built](../named-drives.md).
 
 A version that is on two of a node's disks was kept only if the disk that was read first was believed. That is [now fixed](old-copy-beside-its-disk.md).

@@ -378,6 +378,7 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   shards_->ForEach([&](Shard& shard) {
     ++*waiting;
     *done &= shard.tenure().views().Forget(dead);
+    shard.tenure().checkpoints().drives().Forget(dead);
     shard.tenure().log().WhenCounted(counted);
   });
   counted();
@@ -476,6 +477,7 @@ void Server::RefreshHeartbeat() {
   common.set_generation(map.generation());
   common.set_shard_count(map.shards_size());
   common.set_founding(map.founding());
+  common.set_names_drives(true);
   for (const std::string& place : ledger_.vetted_addresses()) common.add_ledger(StableHash(place));
   if (roster_.young()) *common.mutable_stopped() = map.stopped();
   common.add_metas(address());
@@ -583,6 +585,7 @@ wire::Description Server::Describe() {
   RefreshCensus([] {});
   std::map<NodeId, uint64_t> stranded;
   std::set<std::string> awaited;
+  std::set<uint64_t> left_out;
   shards_->ForEach([&](Shard& shard) {
     bool served = membership_->confirmed() && !logs_stalled() && shard.HeardFromAllNodes();
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
@@ -590,9 +593,11 @@ wire::Description Server::Describe() {
     description.set_under_replicated(description.under_replicated() + shard.census().under_replicated);
     description.set_single_copy(description.single_copy() + shard.census().single_copies);
     for (const auto& [node, count] : shard.census().stranded) stranded[node] += count;
+    for (const uint64_t drive : shard.tenure().checkpoints().drives().LongLeftOut()) left_out.insert(drive);
     awaited.insert(shard.tenure().views().awaited_servers().begin(),
                    shard.tenure().views().awaited_servers().end());
   });
+  description.mutable_drives_left_out()->Assign(left_out.begin(), left_out.end());
   description.mutable_awaited_servers()->Assign(awaited.begin(), awaited.end());
   for (const NodeInfo& node : roster_.nodes()) {
     if (!IsListed(node)) continue;

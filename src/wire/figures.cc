@@ -66,6 +66,13 @@ void TakeFigures(const Description& description, PoolStatus& status) {
                     "it are not saved: add disks, or raise --disk-writes-per-day if they are rated for more.",
                     Rounded(disk.writes_per_day()), Rounded(disk.writes_per_day_limit())));
   }
+  if (!description.drives_left_out().empty()) {
+    status.advice.push_back(
+        fmt::format("No node has {} of the pool's drives, such as {:016x}, and puts may wait for the ledger "
+                    "for their sake. "
+                    "Start a node with them, or give their objects up with `rangewell forget absent`.",
+                    description.drives_left_out_size(), description.drives_left_out(0)));
+  }
   if (description.nodes_kept_out() > 0) {
     status.advice.push_back(fmt::format(
         "{} nodes hold another pool's objects, and stay out of this one. Their logs say so. To give "

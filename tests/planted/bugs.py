@@ -1114,15 +1114,27 @@ BUGS = [
         "",
     ),
     Bug(
+        "disks: the checkpoint passes a drive that is left out",
+        "src/meta/ownership/checkpoints.cc",
+        "drives_.any_left_out()",
+        "false",
+    ),
+    Bug(
+        "disks: the list of drives is swept away",
+        "src/meta/log/log_reader.cc",
+        "!stored_lists_.contains(log.head.drives())",
+        "true",
+    ),
+    Bug(
         "disks: the checkpoint passes a node that is away",
         "src/meta/ownership/checkpoints.cc",
-        "views_.PlaceOf(node.id) == Views::kStranger",
-        "true",
+        "Attachment::kDetached) return Stamp();",
+        "Attachment::kDetached) continue;",
     ),
     Bug(
         "disks: the checkpoint waits for a node that has rebooted",
         "src/meta/ownership/checkpoints.cc",
-        "|| services_.roster.IsReplaced(node)",
+        "&& !services_.roster.IsReplaced(node)",
         "",
     ),
     Bug(

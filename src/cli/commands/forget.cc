@@ -34,7 +34,9 @@ Status Forget(const PoolOptions& pool, const ForgetCommand& command) {
       question += "Held objects will be served, also any whose removes the ledger has lost.\n";
     if (witnesses < std::ssize(known))
       question +=
-          "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n";
+          "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n"
+          "The objects on a forgotten node's drives are given up. With `absent`, so are those on every drive "
+          "that is left out.\n";
     question += fmt::format("Declare {} dead?", fmt::join(known, ", "));
     if (Status confirmed = Confirm(question, "nothing was forgotten"); !confirmed.ok()) return confirmed;
   }

@@ -42,6 +42,7 @@ void LedgerSweeper::FindUnusedLists() {
     if (key_is_damaged && cell.key.starts_with(keys::kHeads) && SweepsForOthers()) writer_.Write({cell.key});
     wire::LogHead head;
     if (!ParseChecked(cell, head)) return;
+    referred_to_.insert(head.drives());
     for (const wire::View& view : head.views()) referred_to_.insert(view.members());
     for (const auto& absence : head.absences()) referred_to_.insert(absence.nodes());
   };

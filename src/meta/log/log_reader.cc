@@ -76,6 +76,9 @@ LogReader::Found LogReader::Assemble(uint32_t shard) {
   if (sound && log.head.pool_id() != membership_.map().pool_id()) return {.leftovers = true};
   for (const wire::View& view : log.head.views()) sound = sound && AddList(log, view.members());
   for (const auto& absence : log.head.absences()) sound = sound && AddList(log, absence.nodes());
+  if (!stored_lists_.contains(log.head.drives()))
+    log.head.clear_drives();  // An older release sweeps it away.
+  sound = sound && AddList(log, log.head.drives());
   if (!sound) return {.damaged = true, .leftovers = true};
   AdoptFromOlderRelease(log);
   return {std::move(log)};

@@ -37,7 +37,8 @@ uint64_t LogState::Keep(const NodeListPtr& list) {
 
 void LogState::ForgetUnusedLists() {
   std::erase_if(lists, [&](const auto& list) {
-    return std::ranges::count(head.views(), list.first, &wire::View::members) == 0 &&
+    return list.first != head.drives() &&
+           std::ranges::count(head.views(), list.first, &wire::View::members) == 0 &&
            std::ranges::count(head.absences(), list.first, &wire::LogHead::Absence::nodes) == 0;
   });
 }

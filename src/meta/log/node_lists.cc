@@ -7,16 +7,23 @@
 
 namespace rangewell::meta {
 
-NodeListPtr NodeLists::Make(NodeList::Members members) {
+NodeListPtr NodeLists::Make(NodeList::Members members, NodeList::Drives drives) {
   std::ranges::sort(members);
   std::erase_if(made_, [](const auto& made) { return made.second.expired(); });
-  std::weak_ptr<const NodeList>& known = made_[members];
+  std::weak_ptr<const NodeList>& known = made_[{members, drives}];
   if (NodeListPtr list = known.lock()) return list;
 
-  const auto list = std::make_shared<NodeList>(NodeList{loop_.Random() | 1, std::move(members)});
+  const auto list =
+      std::make_shared<NodeList>(NodeList{loop_.Random() | 1, std::move(members), std::move(drives)});
   wire::NodeNames names;
   for (const NodeList::Member& member : list->members)
     *names.add_nodes() = roster_[member.node].NameOf(member.incarnation);
+  for (const NodeList::Drive& drive : list->drives) {
+    wire::NodeNames::Drive& name = *names.add_drives();
+    name.set_id(drive.id);
+    name.set_address(drive.address);
+    name.set_incarnation(drive.incarnation);
+  }
   writer_.Write(CheckedCell(keys::List(writer_.member(), list->id), names));
   known = list;
   return list;
@@ -32,6 +39,8 @@ NodeListPtr NodeLists::Parse(const ledger::Cell& cell) {
     list->members.push_back({node->id, name.incarnation()});
   }
   std::ranges::sort(list->members);
+  for (const wire::NodeNames::Drive& name : names.drives())
+    list->drives.push_back({name.id(), name.address(), name.incarnation()});
   return list;
 }
 

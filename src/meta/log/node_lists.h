@@ -1,5 +1,5 @@
-// The lists of nodes that shards' logs refer to. A server's shards mostly have the same ones, so each is a
-// cell of its own in the ledger, which never changes.
+// The lists of nodes, or of their drives, that shards' logs refer to. A server's shards mostly have the same
+// ones, so each is a cell of its own in the ledger, which never changes.
 #pragma once
 
 #include <map>
@@ -19,9 +19,19 @@ struct NodeList {
     auto operator<=>(const Member&) const = default;
   };
   using Members = std::vector<Member>;
+  // As in wire::NodeNames.
+  struct Drive {
+    uint64_t id = 0;
+    uint64_t address = 0;
+    Incarnation incarnation = 0;
+
+    auto operator<=>(const Drive&) const = default;
+  };
+  using Drives = std::vector<Drive>;
 
   uint64_t id = 0;
-  Members members;  // In order.
+  Members members;  // In order, as is the next.
+  Drives drives = {};
 };
 using NodeListPtr = std::shared_ptr<const NodeList>;
 
@@ -31,7 +41,7 @@ class NodeLists {
       : loop_(loop), roster_(roster), writer_(writer) {}
 
   // The list is in the ledger before anything that is written after this call.
-  NodeListPtr Make(NodeList::Members members);
+  NodeListPtr Make(NodeList::Members members, NodeList::Drives drives = {});
   // Null if the cell is damaged.
   NodeListPtr Parse(const ledger::Cell& cell);
 
@@ -44,7 +54,7 @@ class NodeLists {
   io::Loop& loop_;
   Roster& roster_;
   LogWriter& writer_;
-  std::map<NodeList::Members, std::weak_ptr<const NodeList>> made_;
+  std::map<std::pair<NodeList::Members, NodeList::Drives>, std::weak_ptr<const NodeList>> made_;
 };
 
 }  // namespace rangewell::meta

@@ -23,15 +23,21 @@ void Checkpoints::Admit(const NodeInfo& node) {
     wire::SetStamp(log_.Amend().head.mutable_checkpoint(), At(ended_at_));
 }
 
-// Nothing if no node has disks. One that is away counts until it leaves the roster, or another has its
-// address.
+// One that is away does until it leaves the roster, or another has its address.
+bool Checkpoints::Counts(const NodeInfo& node) const {
+  if (!MayHaveDisks(node)) return false;
+  return node.up() || (views_.PlaceOf(node.id) != Views::kStranger && !services_.roster.IsReplaced(node));
+}
+
+// Nothing if the pool has no disks.
 std::optional<Stamp> Checkpoints::OldestLabel() const {
+  if (drives_.any_left_out()) return Stamp();
   std::optional<Stamp> oldest;
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (!MayHaveDisks(node)) continue;
-    if (!node.up() && (views_.PlaceOf(node.id) == Views::kStranger || services_.roster.IsReplaced(node)))
-      continue;
+    if (!Counts(node)) continue;
     const Attachment& attachment = attachments_[node.id];
+    // It may have brought other drives than those whose label it last reported.
+    if (attachment.state == Attachment::kDetached) return Stamp();
     if (!oldest) oldest = At(services_.loop.Now());
     if (attachment.label) oldest = std::min(*oldest, *attachment.label);
     // The index does not yet have all that it brought.
@@ -43,10 +49,12 @@ std::optional<Stamp> Checkpoints::OldestLabel() const {
 
 void Checkpoints::Advance() {
   const Time now = services_.loop.Now();
-  if (!log_.draft().head.has_checkpoint() || now < next_) return;
-  next_ = now + kHeartbeatInterval;
+  if (!log_.draft().head.has_checkpoint() || now < next_look_) return;
+  next_look_ = now + kHeartbeatInterval;
+  drives_.Update();
   // Nodes that nobody can name may have disks. Every change leaves them a tombstone, so no note is needed.
   if (log_.draft().HasUnnamed()) return DropNotes();
+  if (now < next_checkpoint_) return;
   const Stamp believed = log_.draft().oldest_label();
   const std::optional<Stamp> oldest = OldestLabel();
   if (!oldest) {
@@ -58,7 +66,7 @@ void Checkpoints::Advance() {
     if (*oldest <= believed || !spares_tombstones) return;
     wire::SetStamp(log_.Amend().head.mutable_checkpoint(), *oldest);
   }
-  next_ = now + kCheckpointEvery;
+  next_checkpoint_ = now + kCheckpointEvery;
   log_.WhenCounted(lifetime_.Guard([this] { ForgetOldNotes(); }));
 }
 

@@ -9,6 +9,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "meta/ownership/named_drives.h"
 #include "meta/ownership/views.h"
 
 namespace rangewell::meta {
@@ -20,6 +21,7 @@ class Checkpoints {
 
   void Admit(const NodeInfo& node);  // Before it is given a lease.
   void Advance();                    // Called only while the shard is open and its owner confirmed.
+  NamedDrives& drives() { return drives_; }
 
   void NoteDrop(std::string_view key);  // Its entry is leaving the index.
   // Whether a disk that is believed may name the key. `indexed` says that the index has a version of it.
@@ -27,6 +29,7 @@ class Checkpoints {
 
  private:
   bool MayHaveDisks(const NodeInfo& node) const;
+  bool Counts(const NodeInfo& node) const;
   std::optional<Stamp> OldestLabel() const;
   std::optional<Stamp> OldestBelieved() const;
   void ForgetOldNotes();
@@ -37,10 +40,13 @@ class Checkpoints {
   ShardLog& log_;
   Attachments& attachments_;
   const Views& views_;
+  NamedDrives drives_{services_, log_,
+                      [this](const NodeInfo& node) { return Counts(node) && (node.up() || views_.IsWelcome(node.id)); }};
   absl::flat_hash_map<uint64_t, Time> notes_;  // By the key's hash.
   Time noted_since_ = kLongAgo;  // Within this epoch. Before that, any key may have been dropped.
   Time ended_at_ = kLongAgo;     // When the log last ceased to have a checkpoint.
-  Time next_ = kLongAgo;
+  Time next_look_ = kLongAgo;
+  Time next_checkpoint_ = kLongAgo;
   Lifetime lifetime_;
 };
 

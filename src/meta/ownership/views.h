@@ -36,6 +36,8 @@ class Views {
   bool HasResigned(NodeId node) const;  // It is absent, but may have been silent for less than a lease.
   // It is absent, but nothing waits for it, and it drops the shard if it returns.
   bool IsForgotten(NodeId node) const { return node < places_.size() && places_[node].forgotten; }
+  // The draft has it on the roster, and has not forgotten it.
+  bool IsWelcome(NodeId node) const { return node < places_.size() && places_[node].welcome(); }
   bool MembersWereSynced() const;                // In this epoch.
   uint64_t changes() const { return changes_; }  // Of places.
 

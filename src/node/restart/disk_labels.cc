@@ -114,6 +114,12 @@ const kept::Control* DiskLabels::FullestFound() const {
   return fullest != found_.end() && fullest->replicas > 0 ? &fullest->control : nullptr;
 }
 
+void DiskLabels::NameDrives(wire::NodeHeartbeat& heartbeat) const {
+  for (const storage::DiskLog* log : logs_) {
+    if (!log->recovering()) heartbeat.add_drives(log->id());
+  }
+}
+
 void DiskLabels::TakeFound(const kept::Allegiance& pool, int shard_count) {
   taken_.clear();
   if (IsOrdered(pool)) unvouched_.KeepOnlyThoseAwaitedBy(pool);

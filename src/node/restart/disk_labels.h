@@ -43,6 +43,7 @@ class DiskLabels {
   // Until then: the label of the drive that has most replicas, or null if none has any.
   const kept::Control* FullestFound() const;
   size_t held_replicas() const { return unvouched_.replicas(); }
+  void NameDrives(wire::NodeHeartbeat& heartbeat) const;
   // Drops what the drives with an older label have brought of the shard.
   void Judge(uint32_t shard, Stamp oldest_label);
   bool Believes(uint32_t shard, const Version& version) const;  // Whether it is on one of the others.

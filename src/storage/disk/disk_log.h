@@ -196,7 +196,7 @@ class DiskLog {
   // Failures of one segment's start, each after a label that succeeded, and that label at the last of them.
   int starts_failed_ = 0;
   uint64_t labelled_at_failure_ = 0;
-  bool skipped_ = false;  // No segment has been begun since one was.
+  bool skipped_ = false;      // No segment has been begun since one was.
   int summaries_failed_ = 0;  // In a row.
   bool summary_is_bad_ = false;
   std::shared_ptr<Saving> current_;

@@ -79,7 +79,8 @@ void DiskLog::Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers
   });
 }
 
-// No reader gets anything from a drive that answers only once they have been given up. `check` has the buffer.
+// No reader gets anything from a drive that answers only once they have been given up. `check` has the
+// buffer.
 void DiskLog::Probe(const std::vector<Drive::Transfer>& transfers, const std::function<bool()>& check) {
   drive_->Submit(transfers, [this, transfers, check, began = owner_.Now()](int) {
     probing_ = stalled_ && owner_.Now() >= began + kStalledAfter;

@@ -34,7 +34,8 @@ class FakeDrive final : public Drive {
       const Buffer place = Buffer(bytes).subspan(offset, memory.size());
       error = direction == Transfer::kRead ? read_error : write_error;
       if (direction == Transfer::kRead && bad_byte - offset < memory.size()) return done(EIO);
-      if (direction == Transfer::kWrite && unwritable.first < offset + memory.size() && offset < unwritable.second)
+      if (direction == Transfer::kWrite && unwritable.first < offset + memory.size() &&
+          offset < unwritable.second)
         return done(EIO);
       if (direction == Transfer::kRead) std::ranges::copy(place, memory.begin());
       if (direction == Transfer::kWrite && error == 0 && !loses_writes)
@@ -47,7 +48,7 @@ class FakeDrive final : public Drive {
   std::deque<std::pair<std::vector<Transfer>, Done>> pending;
   int read_error = 0;
   int write_error = 0;
-  uint64_t bad_byte = UINT64_MAX;  // A read of its block fails.
+  uint64_t bad_byte = UINT64_MAX;            // A read of its block fails.
   std::pair<uint64_t, uint64_t> unwritable;  // The bytes from the first up to the second.
   bool loses_writes = false;
 };

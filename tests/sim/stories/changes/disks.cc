@@ -92,6 +92,14 @@ class Disks : public Story {
     sim->RunFor(100ms);
   }
 
+  // The holder restarts without its drives. With even seeds its machine has rebooted.
+  void LeaveOut() {
+    sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
+    backup = std::exchange(holder->media, {});
+    sim->Start(*holder);
+  }
+  size_t CountLeftOut() { return Owner("k").meta->Describe().drives_left_out_size(); }
+
   void StartFromBackup(Program& node) {
     sim->Kill(node, /*lose_power=*/GetParam() % 4 < 2);
     node.media = backup;
@@ -449,6 +457,8 @@ TEST_P(Disks, DoNotVouchForTheMemoryOfAForgottenNode) {
   BeginWithOneCopy();
   for (Program& node : sim->nodes()) sim->Kill(node), node.media.clear(), sim->Start(node);
   sim->RunFor(kCheckpointed);
+  Client(0).client->ForgetAsync("absent", {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  sim->RunFor(kCheckpointed);
   Put("in memory", /*replicas=*/3);
   const Version removed = Latest("in memory").version;
   SwapDisks(*holder, backup);
@@ -536,15 +546,97 @@ TEST_P(Disks, ARecentCopyBringsNothingBackBesideItsOriginal) {
   ExpectNeverServed(*holder);
 }
 
-// A known issue. Nothing holds the checkpoint back for a disk whose node has a successor.
-TEST_P(Disks, OneIsStillEmptiedIfItsNodeHasRunWithoutIt) {
+// With the later seeds only the ledger remembers it.
+TEST_P(Disks, OneThatIsLeftOutIsAwaited) {
   BeginWithOneCopy();
-  sim->Kill(*holder);
-  backup = std::exchange(holder->media, {});
-  sim->Start(*holder);
-  sim->RunFor(kCheckpointed);
+  LeaveOut();
+  if (GetParam() > 2) RestartMetas();
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), backup.size());
+  if (GetParam() > 2) RestartMetas(), ChangeOtherKeys();
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+  Until([&] { return CountLeftOut() == 0; });
+}
+
+TEST_P(Disks, OneThatIsLeftOutMayReturnOnAnotherNodeOfAPoolThatHadNoneMeanwhile) {
+  BeginWithOneCopy();
+  LeaveOut();
+  for (Program& node : sim->nodes()) sim->Kill(node), node.media.clear(), sim->Start(node);
+  ChangeOtherKeys();
+  StartFromBackup(NodeOtherThan(*holder));
+  ExpectServed(NodeOtherThan(*holder));
+}
+
+TEST_P(Disks, OneThatWasLeftOutBringsBackNothingThatWasReplaced) {
+  BeginWithOneCopy();
+  LeaveOut();
+  ChangeOtherKeys();
+  if (GetParam() > 2) RestartMetas();
+  EXPECT_TRUE(Put("k", /*replicas=*/1).yes);
+  Lose("k");
   StartFromBackup(*holder);
   ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, OneThatIsLeftOutCanBeForgotten) {
+  BeginWithOneCopy();
+  LeaveOut();
+  RestartMetas();
+  sim->RunFor(kCheckpointed);
+  Client(0).client->ForgetAsync("absent", {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  sim->RunFor(kCheckpointed);
+  const uint64_t tombstones = Total(&Stats::tombstones);
+  EXPECT_TRUE(Put("k").yes);
+  EXPECT_EQ(Total(&Stats::tombstones), tombstones);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, ButItIsNotForgottenWithAnotherNode) {
+  BeginWithOneCopy();
+  LeaveOut();
+  Program& other = NodeOtherThan(*holder);
+  sim->Kill(other);
+  sim->RunFor(kCheckpointed);
+  Client(0).client->ForgetAsync(other.address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), backup.size());
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+}
+
+// These two are known issues.
+TEST_P(Disks, ButACopyThatIsTwelveSecondsOldCanStillBeEmptied) {
+  BeginWithOneCopy();
+  sim->RunFor(10s);
+  Put("changing"), Remove("changing");
+  sim->RunFor(2s);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, PutsStillWaitForTheLedgerAfterATakeoverWhileOneIsLeftOut) {
+  BeginWithOneCopy();
+  LeaveOut();
+  RestartMetas();
+  sim->RunFor(2 * kCheckpointed);
+  const uint64_t tombstones = Total(&Stats::tombstones);
+  EXPECT_TRUE(Put("new").yes);
+  EXPECT_GT(Total(&Stats::tombstones), tombstones);
+}
+
+TEST_P(Disks, OneThatWasDrainedIsNotAwaited) {
+  BeginWithOneCopy();
+  for (int i = 0; i < puts; ++i) Remove("other " + std::to_string(i));
+  const auto drained = std::make_shared<bool>();
+  sim->Drain(0, *holder, 2min, [drained](const Status& status) { *drained = status.ok(); });
+  Until([&] { return *drained; });
+  sim->RunFor(2s);
+  LeaveOut();
+  RestartMetas();
+  sim->RunFor(2 * kCheckpointed);
+  EXPECT_EQ(Head("k").checkpoint().epoch(), Head("k").history().rbegin()->epoch());
 }
 
 TEST_P(Disks, ADrainJustAfterALossOfPowerDoesNotCountOnTheEarlierRun) {

@@ -1,0 +1,15 @@
+# A drive that answered too late for any reader was never given up
+
+**Who found it.** It was a known issue, noted by the model that built the disk tier.
+
+**How it showed.** A drive that took 6 s for a read had that read given up at 5 s. Its keys could be neither read nor put, and were never repaired.
+
+**The cause.** The late answer ended the stall, so the count towards holding the drive began again.
+
+**The fix.** Only an answer within 5 s ends a stall. After a later one the node repeats that read, one at a time, until it is in time. So such a drive is held after 10 s, as a silent one is.
+
+**The test.** `ADriveStaysStalledUntilItAnswersInTime` failed before.
+
+## Still open
+
+A drive that answers within 5 s, but after its readers' deadlines. Holding it would turn into misses what a patient reader can still get, and one reader with a short timeout could then take a sound drive out of the pool.

@@ -1,0 +1,113 @@
+#include "meta/ownership/named_drives.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/ids.h"
+#include "wire/absent_nodes.h"
+
+namespace rangewell::meta {
+namespace {
+
+bool IsDrained(const NodeInfo& node) {
+  return node.draining() && node.heartbeat.replicas() + node.heartbeat.incoming() == 0;
+}
+
+bool SaidGoodbye(const NodeInfo& node) { return !node.up() && node.stopped_run == node.incarnation(); }
+
+NodeList::Drives DrivesOf(Roster& roster, const std::function<bool(const NodeInfo&)>& chosen) {
+  NodeList::Drives drives;
+  for (const NodeInfo& node : roster.nodes()) {
+    if (node.heartbeat.drives().empty() || !chosen(node)) continue;
+    const uint64_t address = StableHash(node.address());
+    for (const uint64_t id : node.heartbeat.drives()) drives.push_back({id, address, node.incarnation()});
+  }
+  std::ranges::sort(drives);
+  return drives;
+}
+
+bool Has(const NodeList::Drives& drives, uint64_t id) {
+  return std::ranges::binary_search(drives, id, {}, &NodeList::Drive::id);
+}
+
+}  // namespace
+
+const NodeList::Drives& NamedDrives::Named() const {
+  static const NodeList::Drives none;
+  const LogState& log = log_.draft();
+  return log.head.drives() != 0 ? log.lists.at(log.head.drives())->drives : none;
+}
+
+NodeList::Drives NamedDrives::Present() const {
+  return DrivesOf(services_.roster, [&](const NodeInfo& node) {
+    return !IsDrained(node) && !SaidGoodbye(node) && counts_(node);
+  });
+}
+
+// A drain may have been cancelled since this server last heard of it.
+NodeList::Drives NamedDrives::Emptied() const {
+  const Time lately = services_.loop.Now() - kSilenceLimit;
+  return DrivesOf(services_.roster, [&](const NodeInfo& node) {
+    return SaidGoodbye(node) || (IsDrained(node) && node.heartbeat_at > lately);
+  });
+}
+
+void NamedDrives::Update() {
+  const NodeList::Drives present = Present();
+  const NodeList::Drives emptied = Emptied();
+  const auto before = std::exchange(left_out_since_, {});
+  NodeList::Drives named = present;
+  for (const Drive& drive : Named()) {
+    if (Has(present, drive.id) || std::ranges::binary_search(emptied, drive)) continue;
+    const Time since = before.contains(drive.id) ? before.at(drive.id) : services_.loop.Now();
+    if (StampAt(log_.epoch(), since) < log_.draft().base()) continue;
+    left_out_since_[drive.id] = since;
+    named.push_back(drive);
+  }
+  std::ranges::sort(named);
+  Log(std::move(named));
+}
+
+std::vector<uint64_t> NamedDrives::LongLeftOut() const {
+  std::vector<uint64_t> ids;
+  if (!any_left_out()) return ids;
+  for (const Drive& drive : ToForget(std::string(wire::kAbsentNodes))) {
+    const auto since = left_out_since_.find(drive.id);
+    if (since != left_out_since_.end() && since->second + kLease / 2 <= services_.loop.Now())
+      ids.push_back(drive.id);
+  }
+  return ids;
+}
+
+// A node that has never dialed this server may still have the drives that were at its address.
+NodeList::Drives NamedDrives::ToForget(const std::string& address) const {
+  std::set<uint64_t> unheard;
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (node.stream == 0 && counts_(node)) unheard.insert(StableHash(node.address()));
+  }
+  const NodeList::Drives present = Present();
+  NodeList::Drives chosen;
+  std::ranges::copy_if(Named(), std::back_inserter(chosen), [&](const Drive& drive) {
+    return !Has(present, drive.id) && !unheard.contains(drive.address) &&
+           (address == wire::kAbsentNodes || drive.address == StableHash(address));
+  });
+  return chosen;
+}
+
+bool NamedDrives::Names(const std::string& address) const { return !ToForget(address).empty(); }
+
+void NamedDrives::Forget(const std::string& address) {
+  NodeList::Drives rest;
+  std::ranges::set_difference(Named(), ToForget(address), std::back_inserter(rest));
+  Log(std::move(rest));
+  Update();
+}
+
+void NamedDrives::Log(NodeList::Drives drives) {
+  if (drives == Named()) return;
+  LogState& log = log_.Amend();
+  log.head.set_drives(drives.empty() ? 0 : log.Keep(services_.lists.Make({}, std::move(drives))));
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,42 @@
+// The drives that a shard's log names, so that the pool waits for one that is left out as it does for a node.
+//
+// A drive is named from when a node reports it. It is struck off when its node is drained or stops with
+// nothing on it, when an operator forgets it, or when the log has lost a change that it may have missed.
+#pragma once
+
+#include "meta/log/shard_log.h"
+
+namespace rangewell::meta {
+
+class NamedDrives {
+ public:
+  // `counts` says whether a node's label holds the checkpoint back, and so stands for its drives.
+  NamedDrives(Services& services, ShardLog& log, std::function<bool(const NodeInfo&)> counts)
+      : services_(services), log_(log), counts_(std::move(counts)) {}
+
+  void Update();
+  // A drive is *left out* if no such node had it at the last update.
+  bool any_left_out() const { return !left_out_since_.empty(); }
+  // Not those that a restart or a new stream explains, nor those of a node that is itself still awaited.
+  std::vector<uint64_t> LongLeftOut() const;
+
+  // These two take the same addresses as those of Views, and Forget follows that one's.
+  bool Names(const std::string& address) const;
+  void Forget(const std::string& address);
+
+ private:
+  using Drive = NodeList::Drive;
+
+  const NodeList::Drives& Named() const;
+  NodeList::Drives Present() const;
+  NodeList::Drives Emptied() const;
+  NodeList::Drives ToForget(const std::string& address) const;
+  void Log(NodeList::Drives drives);
+
+  Services& services_;
+  ShardLog& log_;
+  const std::function<bool(const NodeInfo&)> counts_;
+  std::map<uint64_t, Time> left_out_since_;  // By id.
+};
+
+}  // namespace rangewell::meta
