@@ -306,13 +306,11 @@ bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
   const wire::View& view = log_.draft().head.views(place);
   const Duration waited = std::chrono::seconds(view.waited_s());
   Closing& closing = closings_.try_emplace(wire::TagOf(view), Closing{now - waited}).first->second;
-  if (closing.closed == kNever && IsClosed(view, closing.superseded)) {
-    closing.closed = now;
+  if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
+  if (closing.closed != kNever) {
     // Few deaths could keep a later owner from closing such a view again. Without servers, it is closed.
     const bool fragile = view.members() == 0 || view.size() < log_.draft().head.views().rbegin()->size();
     if (fragile && !view.servers().empty()) log_.Amend().head.mutable_views(place)->clear_servers();
-  }
-  if (closing.closed != kNever) {
     const Time runs_out =
         std::max(closing.closed + kRenewalWait, leaves_any ? last_lease + kLeaseWait : kLongAgo);
     retire_at_ = std::min(retire_at_, runs_out);
