@@ -10,6 +10,9 @@ Allowing polls only of views that have stood for a lease was the other proposal.
 
 **Tests.** The stories `OneDeathOfFourHoldsNothingUpJustAfterThePoolHasGrown` and `NodesThatRunAgainAreEnoughSoonAfterAWipe` each failed on 4 of 4 seeds before.
 
+**A second cause.** Naming drives gave seed 40000173 a run in which the same happened. The owner compared the sizes only at the moment at which a view closed, and the pool grew afterwards.
+It now compares them for as long as the view is in the log. The story is `NorIfItGrewOnlyAfterItsFirstViewHadClosed`.
+
 **Cost.** Up to one more entry in each shard's log when nodes join.
 
 **The second fix.** A view without names could not close if its server died before the wipe was repaired, its nodes all restarted empty, and the owner that had heard them was gone too.

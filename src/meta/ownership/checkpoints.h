@@ -40,8 +40,9 @@ class Checkpoints {
   ShardLog& log_;
   Attachments& attachments_;
   const Views& views_;
-  NamedDrives drives_{services_, log_,
-                      [this](const NodeInfo& node) { return Counts(node) && (node.up() || views_.IsWelcome(node.id)); }};
+  NamedDrives drives_{services_, log_, [this](const NodeInfo& node) {
+                        return Counts(node) && (node.up() || views_.IsWelcome(node.id));
+                      }};
   absl::flat_hash_map<uint64_t, Time> notes_;  // By the key's hash.
   Time noted_since_ = kLongAgo;  // Within this epoch. Before that, any key may have been dropped.
   Time ended_at_ = kLongAgo;     // When the log last ceased to have a checkpoint.

@@ -7,7 +7,9 @@ import random
 import re
 import shutil
 import signal
+import stat
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -332,3 +334,68 @@ def test_a_node_says_what_is_wrong_with_its_disks(disks, flags, complaint):
     arguments = ["node", "--pool", free_address(), "--listen", "127.0.0.1:0", "--memory", "16MiB"]
     result = run_program(*arguments, *(flag.format(disks) for flag in flags))
     assert result.returncode != 0 and complaint in result.stderr.decode()
+
+
+def test_a_disk_that_is_left_out_is_awaited_until_it_is_forgotten(
+    start_pool: Callable[..., LocalPool], disks: Path
+) -> None:
+    cluster = with_disks(start_pool, disks, nodes=1, size="128MiB")
+
+    def restart_with_swapped_disk() -> None:
+        cluster.terminate("node:0")
+        for old, new in ("node:0-a", "swapping"), ("shelf", "node:0-a"), ("swapping", "shelf"):
+            (disks / old).rename(disks / new)
+        cluster.restart("node:0")
+        cluster.await_ready()
+
+    def awaits_a_drive() -> bool:
+        return "No node has 1 of the pool's drives" in " ".join(cluster.run("status").stdout.decode().split())
+
+    (disks / "shelf").mkdir()
+    with cluster.connect() as pool:
+        saved = dict(list(fill(cluster, pool, 150).items())[:60])
+        restart_with_swapped_disk()
+        eventually(awaits_a_drive)
+        for key in list(saved)[:20]:
+            pool.remove(key, timeout=PATIENCE)
+        restart_with_swapped_disk()
+        for key, data in list(saved.items())[20:]:
+            assert (
+                eventually(lambda key=key: bytes(pool.read(key)), despite=(*TRANSIENT, rangewell.Miss))
+                == data
+            )
+        assert not any(pool.stat_many(list(saved)[:20], PATIENCE))
+    eventually(awaits_a_drive)
+    assert cluster.run("forget", "absent", "--yes").returncode == 0
+    assert not awaits_a_drive()
+
+
+def test_a_disk_that_fails_to_open_holds_up_no_other_and_causes_no_early_miss(
+    start_pool: Callable[..., LocalPool], disks: Path
+) -> None:
+    cluster = with_disks(start_pool, disks, nodes=1, size="128MiB")
+    file = disks / "node:0-a" / "rangewell.disk"
+    with cluster.connect() as pool:
+        saved = dict(list(fill(cluster, pool, 150).items())[:60])
+    stopped = time.monotonic()
+    cluster.terminate("node:0")
+    file.rename(disks / "shelf")
+    os.mknod(file, stat.S_IFSOCK | 0o600)  # It gives ENXIO, as a lost device does.
+    cluster.restart("node:0")
+    cluster.await_page("node:0", "/readyz")
+
+    with cluster.connect() as pool, ThreadPoolExecutor(len(saved)) as threads:
+
+        def is_early_miss(key: str) -> bool:
+            with contextlib.suppress(*TRANSIENT):
+                return pool.stat_many([key], 1) == [None] and time.monotonic() < stopped + 9
+            return False
+
+        assert not any(threads.map(is_early_miss, saved))
+        eventually(lambda: None in pool.stat_many(list(saved)), despite=TRANSIENT)
+        (disks / "shelf").rename(file)
+        for key, data in saved.items():
+            assert (
+                eventually(lambda key=key: bytes(pool.read(key)), despite=(*TRANSIENT, rangewell.Miss))
+                == data
+            )

@@ -24,6 +24,19 @@ TEST_P(ClosedViews, OneDeathOfFourHoldsNothingUpJustAfterThePoolHasGrown) {
   EXPECT_TRUE(Put("k").yes);
 }
 
+TEST_P(ClosedViews, NorIfItGrewOnlyAfterItsFirstViewHadClosed) {
+  Begin({.nodes = 1, .metas = 1, .spare_metas = 1, .replicas = 1, .shards = 1});
+  Put("k");
+  sim->Start(sim->metas()[1]);
+  sim->RunFor(2s);
+  for (int i = 0; i < 3; ++i) sim->AddNode();
+  sim->RunFor(2s);
+  Read("k");  // The client learns of that server.
+  sim->Kill(sim->metas()[0], /*lose_power=*/true);
+  sim->Kill(sim->nodes()[0], /*lose_power=*/true);
+  EXPECT_TRUE(sim->RunUntil([&] { return Head("k").views_size() == 1; }, 30s));
+}
+
 // After a wipe nobody can name the members of the earlier views, so no successor of theirs would count.
 TEST_P(ClosedViews, NodesThatRunAgainAreEnoughSoonAfterAWipe) {
   Begin({.nodes = 2, .metas = 3, .shards = 1});
