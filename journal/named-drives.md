@@ -29,7 +29,7 @@ All this only ever holds the checkpoint back, which is safe wherever that stands
 - **`217af9ec` refuses a heartbeat with an unknown field that has a length.** So a server says that it takes these, and a stream's first heartbeat names no drives. They count as left out meanwhile.
 - **That release also sweeps the new list away.** A head whose list of drives is missing does not count as damaged. So drives are sure to be awaited only once every server is upgraded.
 - **A node that is not attached** may have brought other drives than those whose label it last reported. It stops the checkpoint too.
-- **The 15 s between checkpoints** do not delay the naming, which is looked at every second.
+- **The 15 s between checkpoints** do not delay the naming, which is looked at every second, and with each new view. A test on real processes filled a new drive and left it out within one second.
 
 ## The cost
 
