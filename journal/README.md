@@ -271,6 +271,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [held-disks-missed-a-new-pools-changes.md](bugs/held-disks-missed-a-new-pools-changes.md): Held disks missed a new pool's changes, and took a `forget` for one
 - [own-ledger-emptied-held-disks.md](bugs/own-ledger-emptied-held-disks.md): A pool's own ledger emptied the disks that were held for it
 - [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
+- [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects
 - [save-over-a-quota-raised-value-error.md](bugs/save-over-a-quota-raised-value-error.md): A save that exceeded a quota raised `ValueError`
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool

@@ -16,5 +16,8 @@ A first version still left out a drive whose opening failed. A tester of the fix
 **A killed node kept its port** without io_uring, since a thread that waits for a drive outlives the kill. Those threads now have a table of descriptors of their own, with only the drive in it, from Linux 5.9.
 Callbacks need the others, so they run on one more thread, at the price of a wake-up for each batch, which was not measured. `ThreadsThatWaitForADriveHaveNoOtherDescriptor` failed before.
 
-**Left open.** The recipes in `deploy/` still wait for a drive's mount.
+**The recipes in `deploy/` waited for each mount.** Now that [the pool waits for a drive that is left out](../named-drives.md), they start the node without it, by `--skip-missing-disks`. It is not the default, since a node makes missing folders, and refuses wrong ones.
+To hold such a drive was the other option, but a container never sees a later mount, and a drain would wait for ever. `test_the_drop_in_gives_a_node_disks` and `test_a_node_gets_its_hosts_disks` have the case. Neither systemd nor a kubelet was run.
+
+**Left open.**
 A node of 217af9ec has no POSIX lock, so a newer one that is wrongly given its folder waits for it, and does not exit.

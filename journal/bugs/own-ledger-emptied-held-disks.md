@@ -10,4 +10,6 @@
 
 **The test.** The story `NorDoesItsOwnLedgerIfThatReturnsUnderARunningNode`.
 
-**What is left.** The node has forgotten those replicas, so they are served only after its next start. Its first save to the drive still ends the hold. Reading the drive again at once would mend both.
+**A second fix.** The node had forgotten those replicas, so they were served only after its next start, and its first save to the drive ended the hold.
+It now keeps their listings while it holds them, and takes the drive back as it does one that has been silent. Reading the drive again was the other option, but a scan would race with the labels that are being written.
+The listings take about as much memory as those replicas' records did. The story is `AHeldDiskIsJudgedAsSoonAsItsOwnLedgerReturns`.

@@ -82,6 +82,9 @@ struct NodeOptions {
   // small for its traffic. There is none by default, since it wears the drive. See journal/disk-tier.md.
   std::vector<std::string> disks;
   uint64_t disk_size = 0;  // Of each.
+  // With it, an SSD that cannot be mounted keeps no node down, so the recipes in deploy/ set it. Without it,
+  // folders are made, and a wrong one is refused. See journal/bugs/bad-drive-kept-its-node-down.md.
+  bool skip_missing_disks = false;
 };
 Status RunNode(const NodeOptions& options);
 Status RunCustodian(const launch::CustodianOptions& options);

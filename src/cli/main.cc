@@ -451,6 +451,9 @@ class CommandLine {
                      "Write each at most this many times its --disk-size a day")
         ->transform(Kind(ParseNumber, 0.001, 1e6))
         ->needs(disk);
+    node->add_flag("--skip-missing-disks", node_.skip_missing_disks,
+                   "Start without a folder that is missing or another user's, as when its SSD is not mounted")
+        ->transform(kSwitch);
   }
 
   static void AddAddresses(CLI::App* command, std::string& listen, std::string& advertise,

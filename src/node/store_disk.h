@@ -35,6 +35,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::optional<storage::Scanned> TakeLateScan(const storage::DiskLog& log);
   // Takes a drive's copies off the list, as failures, and adds them to `held`.
   void Withhold(const storage::DiskLog& log, std::vector<storage::Listing>& held);
+  std::vector<storage::Listing> ListOn(const storage::DiskLog& log);  // The same, but they stay listed.
   void Readmit(storage::DiskLog& log, std::vector<storage::Listing> held);
   bool HasCopiesOn(const storage::DiskLog& log) const;
   // These two are for kept memory. The first comes before Recover, and the second once the drives have

@@ -85,8 +85,15 @@ def test_a_node_gets_its_hosts_disks(host: Host) -> None:
     flags = [
         word.replace("/var/cache/rangewell", str(host.folder))
         for word in container["args"]
-        if "--disk" in word
+        if "-disk" in word
     ]
+    assert {each["hostPath"]["type"] for each in spec["volumes"] if "hostPath" in each} == {
+        "DirectoryOrCreate"
+    }
+    (host.folder / "0").mkdir()
+    assert 16 << 20 < host.disk_capacity(flags, {}) <= 32 << 20  # The other is not mounted.
+    host.stop()
+    (host.folder / "1").mkdir()
     assert 32 << 20 < host.disk_capacity(flags, {}) <= 64 << 20
 
 

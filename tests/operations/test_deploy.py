@@ -61,7 +61,12 @@ def test_the_drop_in_gives_a_node_disks(host):
     verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert verdict.returncode == 0 and unit.name not in verdict.stderr, verdict.stderr
     variables = dict(re.findall(r"^Environment=(\w+)=(.*)", text, re.M))
-    assert f"ReadWritePaths={variables['RANGEWELL_DISK'].replace(',', ' ')}\n" in text
+    assert f"ReadWritePaths=-{variables['RANGEWELL_DISK'].replace(',', ' -')}\n" in text
+    assert "Requires" not in text
+    (host.folder / "nvme0").mkdir()
+    assert 16 << 20 < host.disk_capacity([], variables) <= 32 << 20  # The other is not mounted.
+    host.stop()
+    (host.folder / "nvme1").mkdir()
     assert 32 << 20 < host.disk_capacity([], variables) <= 64 << 20
 
 

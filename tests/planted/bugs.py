@@ -1120,6 +1120,18 @@ BUGS = [
         "false",
     ),
     Bug(
+        "disks: the checkpoint passes a drive's older label",
+        "src/node/restart/disk_labels.cc",
+        "drive.fallback = std::exchange(drive.durable, ",
+        "drive.fallback = (drive.durable = ",
+    ),
+    Bug(
+        "disks: one that fails to open gives misses at once",
+        "src/meta/index/catalog.cc",
+        "node.heartbeat.awaits_drive()",
+        "false",
+    ),
+    Bug(
         "disks: the list of drives is swept away",
         "src/meta/log/log_reader.cc",
         "!stored_lists_.contains(log.head.drives())",

@@ -24,7 +24,8 @@ spec:
     spec:
       {{- include "rangewell.pod" $role | nindent 6 }}
         {{- range $i, $path := $disk.paths }}
-        - {name: disk-{{ $i }}, hostPath: {path: {{ quote $path }}, type: Directory}}
+        # If its SSD is not mounted, this makes a folder of root's, which the node leaves out.
+        - {name: disk-{{ $i }}, hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}}
         {{- end }}
       # A client finds its own host's node by having the same IP address, and shares its memory by being in the
       # same network namespace. So engines should use this too.
@@ -45,6 +46,7 @@ spec:
             - --disk={{ range $i, $path := $disk.paths }}{{ if $i }},{{ end }}/var/cache/rangewell/{{ $i }}{{ end }}
             - --disk-size={{ include "rangewell.bytes" $disk.size }}
             - --disk-writes-per-day={{ $disk.writesPerDay }}
+            - --skip-missing-disks
             {{- end }}
             {{- range .Values.node.extraArgs }}
             - {{ quote . }}

@@ -165,7 +165,8 @@ Status RunNode(const NodeOptions& options) {
     config.observer = std::move(*log);
   }
 
-  for (auto& drive : storage::OpenDrives(options.disks, options.disk_size, kOpeningLimit)) {
+  const auto disks = options.skip_missing_disks ? storage::WithoutMissing(options.disks) : options.disks;
+  for (auto& drive : storage::OpenDrives(disks, options.disk_size, kOpeningLimit)) {
     if (!drive.ok()) return drive.status();
     config.disks.drives.push_back(std::move(*drive));
   }

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kSurveyGoodFor = 20ms;  // It takes a pass over the nodes.
 constexpr Duration kStuckNodeHoldsUpMissesFor = 1min;
 
+// It has started without a drive, which has yet to be silent for a lease.
+bool AwaitsDrive(const NodeInfo& node, Time now) {
+  return node.heartbeat.awaits_drive() && now < node.heartbeat_at + kLease;
+}
+
 }  // namespace
 
 // Whatever an earlier tenure was doing with the entry is over.
@@ -74,6 +79,8 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (state != Copy::kRelay) copy.depth = 0;
   if (state != Copy::kAway) copy.attachment = tenure_.attachments()[node].serial;
   if (state == Copy::kHeld) copy.failed = copy.reported_gone = false;
+  if (before == Copy::kHeld && state == Copy::kGone && !copy.reported_gone)
+    copy.failed |= AwaitsDrive(services_.roster[node], services_.loop.Now());
   if (before == state) return;
 
   // The standby names a node from when its copy is ordered. If it names one too many, a reader tries another.
@@ -138,6 +145,11 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
     return UnheardOf(entry.Count(Copy::kAway) > 0 ? &entry : nullptr).awaited ? Standing::kUnknown
                                                                               : Standing::kLost;
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
+  const auto may_come_back = [&](const Copy& copy) {
+    return copy.failed && !copy.reported_gone &&
+           AwaitsDrive(services_.roster[copy.node], services_.loop.Now());
+  };
+  if (std::ranges::any_of(entry.copies, may_come_back)) return Standing::kUnknown;
   return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
 }
 
@@ -181,6 +193,8 @@ const Catalog::Findings& Catalog::Survey() const {
     survey_.unknown = {newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
   }
   for (const NodeInfo& node : roster.nodes()) {
+    // A new owner may never have known what is on that drive.
+    survey_.unknown.awaited |= now < taken_over() + kLeaseWait && AwaitsDrive(node, now);
     const Views::Place place = views.PlaceOf(node.id);
     if (attached(node.id) || std::max(place, unnamed) == Views::kStranger) continue;
     if (!index().Knows(node.id)) Count(node.id, survey_.unknown);

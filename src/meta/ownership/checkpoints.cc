@@ -51,7 +51,8 @@ void Checkpoints::Advance() {
   const Time now = services_.loop.Now();
   // A node's first lease follows a new view, and its drives must be named by the time they have objects.
   const wire::View* view = log_.CurrentView(log_.draft());
-  if (view != nullptr && std::exchange(last_view_, view->id().index()) != view->id().index()) next_look_ = now;
+  if (view != nullptr && std::exchange(last_view_, view->id().index()) != view->id().index())
+    next_look_ = now;
   if (!log_.draft().head.has_checkpoint() || now < next_look_) return;
   next_look_ = now + kHeartbeatInterval;
   drives_.Update();

@@ -46,7 +46,7 @@ class Checkpoints {
   absl::flat_hash_map<uint64_t, Time> notes_;  // By the key's hash.
   Time noted_since_ = kLongAgo;  // Within this epoch. Before that, any key may have been dropped.
   Time ended_at_ = kLongAgo;     // When the log last ceased to have a checkpoint.
-  uint64_t last_view_ = 0;  // Its index.
+  uint64_t last_view_ = 0;       // Its index.
   Time next_look_ = kLongAgo;
   Time next_checkpoint_ = kLongAgo;
   Lifetime lifetime_;

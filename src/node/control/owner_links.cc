@@ -278,6 +278,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   if (disk_labels_) heartbeat.set_held_replicas(disk_labels_->held_replicas());
   heartbeat.set_held_shards(static_cast<uint32_t>(shards_.CountHolds()));
   if (disk_labels_ && link.answered && link.heartbeat.names_drives()) disk_labels_->NameDrives(heartbeat);
+  heartbeat.set_awaits_drive(disk_labels_ && disk_labels_->AwaitsDrive());
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
   heartbeat.set_quotas_revision(trimmer_.revision_witnessed());
   heartbeat.set_choosing(choosing_);

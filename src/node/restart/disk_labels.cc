@@ -12,8 +12,7 @@ namespace {
 constexpr Duration kTick = 250ms;
 constexpr Duration kLabelEvery = 5s;
 constexpr Duration kLabelSavesEvery = 1s;
-// These three are counted in ticks, since the clock runs on while the node is paused.
-constexpr Duration kStalledAfter = 5s;
+// Stalls are counted in ticks, since the clock runs on while the node is paused.
 constexpr Duration kHeldAfter = kLease;
 constexpr Duration kScanStalledAfter = 30s;
 constexpr Duration kAwaitLastLabelFor = 10s;
@@ -96,9 +95,10 @@ void DiskLabels::WhenRecovered(io::Callback done) {
 
 void DiskLabels::EndRecovery() {
   for (const storage::DiskLog* log : logs_) {
-    if (scanned_ < logs_.size() && log->recovering())
-      spdlog::error("{} does not answer, so this node starts without it. What it has is held until it does",
-                    log->name());
+    if (scanned_ == logs_.size() || !log->recovering()) continue;
+    spdlog::error("{} does not answer, so this node starts without it. What it has is held until it does",
+                  log->name());
+    if (!log->opened()) awaits_until_ = loop_.Now() + kLease;
   }
   for (const auto& [log, number, control, replicas, stamps, kept] : disk_.EndRecovery()) {
     Found& found = found_.emplace_back(Found{.log = log, .replicas = replicas, .kept = kept});
@@ -126,7 +126,8 @@ void DiskLabels::TakeFound(const kept::Allegiance& pool, int shard_count) {
   for (Found& found : std::exchange(found_, {})) {
     if (found.replicas == 0) continue;
     found.held = IsUnvouched(found.control, pool);
-    if (found.held) unvouched_.Add(*found.log, found.control, disk_.LiveOn(*found.log), found.replicas);
+    if (found.held)
+      unvouched_.Add({found.log, found.control, disk_.LiveOn(*found.log), disk_.ListOn(*found.log)});
     if (found.control.allegiance().pool_id() == pool.pool_id() &&
         found.control.shards_size() == shard_count) {
       taken_.push_back(std::move(found));
@@ -202,11 +203,12 @@ void DiskLabels::Tick() {
   bool scanning = false;
   for (Drive& drive : drives_) {
     const Duration still = kTick * drive.log->CountStill();
-    if (still >= kStalledAfter) drive.log->GiveUpReads();
+    if (still >= storage::DiskLog::kStalledAfter) drive.log->GiveUpReads();
     scanning |= drive.log->recovering() && drive.log->opened() && still < kScanStalledAfter;
     if (next_label_ != kNever && !drive.log->recovering()) Watch(drive, still);
   }
   if (on_recovered_ && !scanning) EndRecovery();
+  if (scanning && AwaitsDrive()) awaits_until_ = std::max(awaits_until_, loop_.Now() + kLease / 2);
   CountHeld();
   if (last_number_ != 0) ReportOldest();
   const bool saved = unvouched_.replicas() > 0 || std::ranges::any_of(logs_, [](auto* log) {
@@ -220,6 +222,13 @@ void DiskLabels::Watch(Drive& drive, Duration still) {
   if (std::optional<storage::Scanned> late = disk_.TakeLateScan(log)) {
     drive.held = Held{.listings = std::move(late->listings), .live = std::move(late->label->live)};
     if (!drive.held->control.ParseFromString(late->label->control)) drive.held->control.Clear();
+  }
+  if (!drive.held && drive.awaited && hooks_.in_touch()) {
+    if (auto own = unvouched_.Take(log)) {
+      log.Hold();
+      drive.held = Held{std::move(own->control), std::move(own->listings)};
+    }
+    drive.awaited = false;
   }
   const bool newly_held = !drive.held && still >= kHeldAfter;
   if (newly_held) {
@@ -243,7 +252,7 @@ void DiskLabels::TakeBack(Drive& drive) {
   Held held = *std::exchange(drive.held, std::nullopt);
   if (held.listings.empty()) return log.EndReturn();
   const bool unvouched = held.live && IsUnvouched(held.control, joined.allegiance());
-  if (unvouched) unvouched_.Add(log, held.control, std::move(*held.live), held.listings.size());
+  if (unvouched) unvouched_.Add({&log, held.control, std::move(*held.live), held.listings});
   if (!AreOfOnePool(held.control, joined)) {
     if (!unvouched) WarnOfAnotherPool(held.listings.size(), log);
     return log.EndReturn();
@@ -309,7 +318,7 @@ void DiskLabels::Write() {
       shard.clear_past();
     }
     // One that takes no labels need hold nothing back if nothing rests on its last.
-    if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.durable = label;
+    if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.fallback = drive.durable = label;
     if (!drive.begun) drive.begun.emplace(last_number_, std::move(label));
   }
 }
@@ -318,18 +327,18 @@ void DiskLabels::Write() {
 void DiskLabels::ReportOldest() {
   for (Drive& drive : drives_) {
     if (drive.begun && drive.log->labelled() >= drive.begun->first)
-      drive.durable = std::exchange(drive.begun, std::nullopt)->second;
+      drive.fallback = std::exchange(drive.durable, std::exchange(drive.begun, std::nullopt)->second);
   }
   if (loop_.Now() < next_report_) return;
   std::optional<kept::Control> oldest;
   for (const Drive& drive : drives_) {
     if (drive.held && drive.held->listings.empty()) continue;
-    if (!drive.durable || (oldest && !AreOfOnePool(*oldest, *drive.durable)))
+    if (!drive.fallback || (oldest && !AreOfOnePool(*oldest, *drive.fallback)))
       return;  // The last report holds.
-    if (!oldest) oldest = drive.durable;
+    if (!oldest) oldest = drive.fallback;
     for (int i = 0; i < oldest->shards_size(); ++i) {
-      if (LastLeaseOf(drive.durable->shards(i)) < LastLeaseOf(oldest->shards(i)))
-        *oldest->mutable_shards(i) = drive.durable->shards(i);
+      if (LastLeaseOf(drive.fallback->shards(i)) < LastLeaseOf(oldest->shards(i)))
+        *oldest->mutable_shards(i) = drive.fallback->shards(i);
     }
   }
   next_report_ = loop_.Now() + kLabelEvery;  // Each costs a report on every shard.

@@ -44,6 +44,8 @@ class DiskLabels {
   const kept::Control* FullestFound() const;
   size_t held_replicas() const { return unvouched_.replicas(); }
   void NameDrives(wire::NodeHeartbeat& heartbeat) const;
+  // Whether the node has so lately started without a drive that what it lacks must not be a miss yet.
+  bool AwaitsDrive() const { return loop_.Now() < awaits_until_; }
   // Drops what the drives with an older label have brought of the shard.
   void Judge(uint32_t shard, Stamp oldest_label);
   bool Believes(uint32_t shard, const Version& version) const;  // Whether it is on one of the others.
@@ -72,6 +74,8 @@ class DiskLabels {
     // Without their marks, a label of this run that is durable, and one that was begun with that number.
     std::optional<kept::Control> durable = {};
     std::optional<std::pair<uint64_t, kept::Control>> begun = {};
+    std::optional<kept::Control> fallback =
+        {};  // Durable before that. A scan takes it if the later one rots.
     std::optional<Held> held = {};
     bool awaited = false;  // As in UnvouchedDrives.
   };
@@ -102,6 +106,7 @@ class DiskLabels {
   uint64_t first_number_ = 1;
   uint64_t last_number_ = 0;
   Time next_label_ = kNever;  // Even if nothing is saved.
+  Time awaits_until_ = kLongAgo;
   Time next_report_ = kLongAgo;
 };
 

@@ -13,6 +13,10 @@ bool IsOfTheSamePut(const Replica& replica, const Holding& holding) {
          replica.origin().stamp == holding.origin.stamp;
 }
 
+storage::Listing ListingOf(const Replica& replica, const DiskCopy& copy, bool used) {
+  return {replica.ToHolding(), copy.manifest, copy.fragments, copy.id, copy.moved_from, used};
+}
+
 }  // namespace
 
 void Store::Disk::Recover(const StampsIn& stamps_in, const std::function<void()>& scanned) {
@@ -151,12 +155,22 @@ void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& he
     Replica* replica = tier_.OldestOn(&log);
     if (replica == nullptr) return;
     const DiskPin copy = tier_.Open(*replica);
-    held.push_back({replica->ToHolding(), copy->manifest, copy->fragments, copy->id, copy->moved_from,
-                    used.Contains(copy->id)});
+    held.push_back(ListingOf(*replica, *copy, used.Contains(copy->id)));
     if (!copy->ManifestIntact()) held.pop_back();
     tier_.EraseCopy(*replica);
     if (replica->memory == nullptr) store_.Lose(*replica, ReplicaEvent::kHeld);
   }
+}
+
+std::vector<storage::Listing> Store::Disk::ListOn(const DiskLog& log) {
+  std::vector<storage::Listing> listings;
+  for (const Holding& holding : store_.List()) {
+    std::lock_guard lock(store_.mutex_);
+    const Replica* replica = store_.FindPublished(holding.version);
+    const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+    if (copy && &copy->log == &log) listings.push_back(ListingOf(*replica, *copy, /*used=*/false));
+  }
+  return listings;
 }
 
 void Store::Disk::Readmit(DiskLog& log, std::vector<storage::Listing> held) {

@@ -40,21 +40,29 @@ bool IsUnvouched(const kept::Control& label, const kept::Allegiance& pool) {
   return !IsOrdered(pool) && (labelled.pool_id() != pool.pool_id() || labelled.founding() != pool.founding());
 }
 
-void UnvouchedDrives::Add(storage::DiskLog& log, kept::Control control, storage::LiveSet live,
-                          size_t replicas) {
+void UnvouchedDrives::Add(Held held) {
   spdlog::warn(
       "holding the {} replicas on {} until their room is needed, since this ledger is not the one that they "
       "were saved under. If that still exists, stop every node with SIGINT, restart the meta servers on it, "
       "and start the nodes",
-      replicas, log.name());
-  held_.push_back({&log, std::move(control), std::move(live), replicas});
+      held.listings.size(), held.log->name());
+  held_.push_back(std::move(held));
+}
+
+std::optional<UnvouchedDrives::Held> UnvouchedDrives::Take(const storage::DiskLog& log) {
+  const auto found = std::ranges::find(held_, &log, &Held::log);
+  if (found == held_.end()) return std::nullopt;
+  Held held = std::move(*found);
+  held_.erase(found);
+  return held;
 }
 
 bool UnvouchedDrives::Relabel(storage::DiskLog& log, uint64_t number, const kept::Control& now) {
   const auto held = std::ranges::find(held_, &log, &Held::log);
   if (held == held_.end()) return false;
   if (log.segments_of_this_run() > 0) {
-    spdlog::warn("evicting the {} replicas that were held on {}, to make room", held->replicas, log.name());
+    spdlog::warn("evicting the {} replicas that were held on {}, to make room", held->listings.size(),
+                 log.name());
     held_.erase(held);
     return false;
   }
@@ -80,7 +88,7 @@ void UnvouchedDrives::KeepOnlyThoseAwaitedBy(const kept::Allegiance& pool) {
 
 size_t UnvouchedDrives::replicas() const {
   size_t count = 0;
-  for (const Held& held : held_) count += held.replicas;
+  for (const Held& held : held_) count += held.listings.size();
   return count;
 }
 

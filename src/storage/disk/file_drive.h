@@ -23,8 +23,11 @@ Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size, bool m
 
 Code CodeForOpening(int error, const std::string& path);  // Unavailable or Invalid, for an errno.
 
-// Opens them side by side, and fails only for wrong settings. One that hangs for `patience`, or keeps failing
-// for a lease, is given as a drive that has stalled, and that answers once it has been opened.
+std::vector<std::string> WithoutMissing(
+    std::vector<std::string> folders);  // It logs those that it leaves out.
+
+// Opens them side by side, and fails only for wrong settings. One that hangs for `patience`, or fails in
+// another way, is given as a drive that has stalled, and that answers once it has been opened.
 std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::string>& folders, uint64_t size,
                                                        Duration patience);
 

@@ -8,7 +8,6 @@
 #include <optional>
 #include <thread>
 
-#include "base/limits.h"
 #include "storage/disk/file_drive.h"
 
 namespace rangewell::storage {
@@ -93,6 +92,16 @@ class LateDrive final : public Drive {
 
 }  // namespace
 
+std::vector<std::string> WithoutMissing(std::vector<std::string> folders) {
+  std::erase_if(folders, [](const std::string& folder) {
+    if (access(folder.c_str(), W_OK | X_OK) == 0 || (errno != ENOENT && errno != EACCES)) return false;
+    spdlog::error("{} is missing, or not this user's, so this node starts without it. Is its SSD mounted?",
+                  folder);
+    return true;
+  });
+  return folders;
+}
+
 std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::string>& folders, uint64_t size,
                                                        Duration patience) {
   const auto began = std::chrono::steady_clock::now();
@@ -106,8 +115,7 @@ std::vector<Result<std::unique_ptr<Drive>>> OpenDrives(const std::vector<std::st
     std::unique_lock lock(opening->mutex);
     opening->tried.wait_until(lock, began + patience,
                               [&opening = opening] { return opening->outcome.has_value(); });
-    opening->late = !opening->tried.wait_until(
-        lock, began + kLease, [&opening = opening] { return opening->drive || opening->refused; });
+    opening->late = !opening->drive && !opening->refused;
     if (opening->late) {
       thread.detach();
       drives.emplace_back(std::unique_ptr<Drive>(

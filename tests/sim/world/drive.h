@@ -27,6 +27,7 @@ class Medium {
   std::set<uint64_t> unwritten_ends;  // Where a failed write ended, and no sound one has ended since.
   bool stalled = false;
   bool reads_fail = false;
+  bool opens = true;  // If not, it must be stalled too.
 
  private:
   using Block = std::array<std::byte, storage::kBlockBytes>;
@@ -47,6 +48,7 @@ class Drive final : public storage::Drive, public std::enable_shared_from_this<D
 
   std::string name() const override { return "a simulated drive"; }
   uint64_t size() const override { return size_; }
+  bool opened() const override { return medium_.opens; }
   void Stop() override;  // Any blocks of the writes under way may land.
   void Submit(std::vector<Transfer> transfers, Done done) override;
 

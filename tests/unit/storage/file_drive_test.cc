@@ -87,16 +87,12 @@ TEST_F(DriveFolder, OneThatFailsToOpenIsTriedAgain) {
   (*drives[0])->Stop();
 }
 
-// Or its objects would be misses before it had been silent for a lease.
-TEST_F(DriveFolder, TheStartWaitsForOneThatFailsOnlyForAMoment) {
-  const std::string path = PathOfDriveIn(folder_);
-  ASSERT_EQ(mknod(path.c_str(), S_IFSOCK | S_IRUSR | S_IWUSR, 0), 0);
-  auto opening = std::async(std::launch::async, [&] { return OpenDrives({folder_}, 16 * kMiB, 1h); });
-  while (log_->last_raw().empty()) std::this_thread::sleep_for(10ms);
-  std::filesystem::remove(path);
-  auto drives = opening.get();
-  EXPECT_TRUE((*drives[0])->opened());
-  (*drives[0])->Stop();
+// Its node's other objects would wait as long. The pool waits for its own: see DiskLabels::AwaitsDrive.
+TEST_F(DriveFolder, TheStartDoesNotWaitALeaseForOneThatFails) {
+  ASSERT_EQ(mknod(PathOfDriveIn(folder_).c_str(), S_IFSOCK | S_IRUSR | S_IWUSR, 0), 0);
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_TRUE(OpenDrives({folder_}, 16 * kMiB, 1h)[0].ok());
+  EXPECT_LT(std::chrono::steady_clock::now() - began, kLease);
 }
 
 TEST_F(DriveFolder, ButNoneIsMadeInItsPlaceWhileItIsUnmounted) {

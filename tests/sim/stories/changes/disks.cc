@@ -484,6 +484,24 @@ TEST_P(Disks, MayBeLeftOutOfOneStart) {
   ExpectServed(*holder);
 }
 
+// Each seed spoils one of the two slots, just after the checkpoint has moved.
+TEST_P(Disks, OutliveTheLossOfEitherLabel) {
+  BeginWithOneCopy(/*drives=*/1);
+  const auto geometry = holder->node->store().disk()->tier().logs()[0]->geometry();
+  for (int i = 0; i < 5; ++i) {
+    sim->RunFor(kCheckpointed + i * 1s);
+    const Stamp before = wire::StampOf(Head("k").checkpoint());
+    Put("changing"), Remove("changing");
+    Until([&] { return wire::StampOf(Head("k").checkpoint()) != before; });
+    sim->Kill(*holder);
+    holder->media[0].Write(geometry.EndOfLabel(GetParam() % 2) - storage::kBlockBytes,
+                           std::vector<std::byte>(storage::kBlockBytes));
+    backup = holder->media;
+    StartFromBackup(*holder);
+    ExpectServed(*holder);
+  }
+}
+
 TEST_P(Disks, OutliveALastLabelThatWasNotWritten) {
   BeginWithOneCopy();
   for (Medium& medium : holder->media) medium.one_write_fails_in = 1;
@@ -728,6 +746,29 @@ TEST_P(Disks, ButOneThatAnswersJustAsTheLedgerFailsWronglyStopsReads) {
   sim->RunFor(25s);
   EXPECT_FALSE(Read("in memory").ok());
   Heal();
+  ExpectServed(*holder);
+}
+
+// With odd seeds it opens within a lease. With the later seeds no owner knows what it has.
+TEST_P(Disks, OneThatFailsToOpenDelaysNoStartAndCausesNoMissForALease) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  const auto found = holder->found;
+  const auto before = holder->node->store().List();
+  sim->Kill(*holder);
+  const Instant killed = sim->now();
+  holder->media[0].stalled = true;
+  holder->media[0].opens = false;
+  if (GetParam() > 2) RestartMetas();
+  sim->Start(*holder);
+  holder->found = found;
+  for (const node::Holding& held : before) holder->unjudged[held.version] = held.key;
+  while (sim->now() < killed + 8s) ASSERT_NE(Read("k", 0, 200ms).status.code(), Code::kMiss);
+  EXPECT_TRUE(HasLease(*holder));
+  while (GetParam() % 2 == 0 && Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), killed + 13s);
+  EndSilence();
+  holder->media[0].opens = true;
+  if (GetParam() % 2 == 0) Until([&] { return HeldDrives() == 0; });
   ExpectServed(*holder);
 }
 

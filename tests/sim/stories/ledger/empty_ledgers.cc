@@ -153,6 +153,43 @@ TEST_P(EmptyLedger, ForgettingAbsentNodesCostsAHeldDiskNothing) {
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
+// With the later seeds the disk's node comes only afterwards, and with even ones a key changes after all.
+TEST_P(EmptyLedger, NorDoesForgettingANodeOfTheNewPool) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
+  if (GetParam() <= 2) sim->Start(first());
+  sim->AddNode();
+  sim->RunFor(5s);
+  sim->Kill(sim->nodes()[2]);
+  sim->RunFor(30s);
+  bool done = false;
+  Read("k", 0, 10s);  // The client finds the new pool.
+  Client(0).client->ForgetAsync(sim->nodes()[2].address, {},
+                                [&](const auto& known) { done = known.ok() && *known; });
+  Until([&] { return done; });
+  sim->RunFor(10s);
+  if (GetParam() % 2 == 0) Remove("k");
+  sim->Start(first());
+  sim->RunFor(10s);
+  ASSERT_GT(HeldReplicas(), 0U);
+  RebootWith(unmounted);
+  EXPECT_EQ(Read("k", 1, 30s).status.code(), GetParam() % 2 == 0 ? Code::kMiss : Code::kOk);
+}
+
+// With even seeds its object has been removed meanwhile.
+TEST_P(EmptyLedger, AHeldDiskIsJudgedAsSoonAsItsOwnLedgerReturns) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = RebootWith({});
+  sim->RunFor(60s);
+  ASSERT_GT(HeldReplicas(), 0U);
+  if (GetParam() % 2 == 0) Remove("k");
+  sim->ReplaceLedger(unmounted);
+  if (GetParam() > 2) RestartMetas();
+  sim->RunFor(60s);
+  EXPECT_EQ(HeldReplicas(), 0U);
+  EXPECT_EQ(Read("k", 1, 20s).status.code(), GetParam() % 2 == 0 ? Code::kMiss : Code::kOk);
+}
+
 TEST_P(EmptyLedger, NorDoesItsOwnLedgerIfThatReturnsUnderARunningNode) {
   BeginWithADisk();
   const LedgerService::Contents unmounted = RebootWith({});

@@ -116,6 +116,19 @@ TEST_P(Story, ADrainUsesTheFreeRoomOfDrivesThatNoPutHasUsedLately) {
   EXPECT_EQ(KeysHeld(*sim), before);
 }
 
+TEST_P(Story, ADrainOutlastsTheRestOfADriveThatFailedAWrite) {
+  Begin({.nodes = 3, .shedding = false, .node_memory = kSmallNode, .drives = 1});
+  const auto fail_one_write_in = [&](uint64_t count) {
+    for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = count;
+  };
+  fail_one_write_in(0);
+  for (int i = 0; i < 2 * kPerNode; ++i, sim->RunFor(100ms)) Put(std::to_string(i));
+  fail_one_write_in(1);
+  sim->RunFor(6s);
+  fail_one_write_in(0);
+  EXPECT_TRUE(Drain(*sim, sim->nodes()[0]).ok());
+}
+
 TEST_P(Story, ADrainWithNoRoomSaysSoAndLosesNothing) {
   Begin({.shedding = GetParam() % 2 == 0, .node_memory = kSmallNode});
   Fill(*sim, 6 * kPerNode);
