@@ -38,5 +38,5 @@ Each start of a node with disks writes one more list, of about 30 bytes for each
 
 ## What is left
 
-A copy of a drive has the original's id, and the pool never hears that it was made. While the original runs, the checkpoint passes the copy's label after about 10 s.
+A copy of a drive has the original's id, and the pool never hears that it was made. While the original runs, the checkpoint passes the copy's label after about 15 s.
 Keeping the checkpoint half a minute behind would only move that limit, and make every put wait for the ledger that much longer after each takeover. It was not built.

@@ -15,6 +15,10 @@ A label with another number of shards gives them all up at the first change. `fo
 
 **The tests.** The stories `NorDoesOneThatComesAfterANewPoolHasBegun` and `ForgettingAbsentNodesCostsAHeldDiskNothing`.
 
-**The cost.** One write to the ledger for each shard in the life of such a pool. After an empty ledger, `forget absent` must be run again once `status` shows no held disks.
+**The cost.** One write to the ledger for each shard in the life of such a pool.
 
-**What is left.** A `forget` still costs a disk its objects if its node comes later, or if it names a node of a pool that empty nodes began.
+## A second fix for `forget`
+
+It still cost a disk its objects if the disk's node came later, or if it named a node of a pool that empty nodes began. In a pool that `init` did not make, it now raises no floor: the next change does, with its tombstone.
+That replaces the exception for nodes that hold disks, and costs one more tombstone in each shard. A field in the marks that tells the two reasons for a floor apart was the other option, and was not needed.
+`NorDoesForgettingANodeOfTheNewPool` failed before. A ledger that has no room for that tombstone still has the floor raised at once.

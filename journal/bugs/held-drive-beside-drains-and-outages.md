@@ -11,6 +11,9 @@ And a drain whose node had a held drive said that all 600 replicas were moved, a
 
 **The tests.** `OneThatAnswersWhileTheLedgerIsAwayStaysHeldAndStopsNoRead` and `ADrainWaitsForOneThatIsHeld`.
 
-**Still open.** If the ledger fails in the three seconds before a drive is taken back, or during that, the node still loses its votes, as one does that restarts just then. Closing that needs leases that leave one drive out.
+**A second fix.** If the ledger failed in the three seconds before a drive was taken back, or during that, the node still lost its votes. It now keeps them, since a vote says only which view it was last leased under.
+`OneThatAnswersJustAsTheLedgerFailsStopsOnlyItsOwnNodesReads` asserted the failed read before.
+
+**Still open.** That node has no lease of its own until the ledger is back. Closing that needs leases that leave one drive out.
 
 **The cost.** A drive's objects stay misses for as long as one shard has no owner. A node with a dead drive must be restarted without it before it can be drained.

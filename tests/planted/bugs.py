@@ -388,8 +388,8 @@ BUGS = [
     Bug(
         "disks: a held one takes a forget for a change",
         "src/meta/ownership/views.cc",
-        "node.up() && node.heartbeat.held_replicas() > 0",
-        "node.up() && false",
+        "wire::IsOrdered(services_.membership.map()) && OthersWereSyncedSince",
+        "OthersWereSyncedSince",
     ),
     Bug(
         "a lost replica: a save counts though it ends after the last label",

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/drive_limits.h"
 #include "base/limits.h"
 #include "client/operations/describe_operation.h"
 
@@ -82,7 +83,7 @@ void DrainOperation::Saw(const PoolStatus& pool) {
   if (cancel_) return End({});
   const bool same_run = node->incarnation == obeyed_->incarnation;
   if (same_run && node->clock_ns < obeyed_->clock_ns) return LookSoon();
-  if (same_run && node->draining) return Follow(*node);
+  if (same_run && node->draining) return Follow(pool, *node);
   EndIfItLasts({Code::kUnavailable,
                 fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
 }
@@ -146,7 +147,7 @@ void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node, uint64
 }
 
 // A draining node takes nothing new, so once it says that it is empty it stays so.
-void DrainOperation::Follow(const NodeStatus& node) {
+void DrainOperation::Follow(const PoolStatus& pool, const NodeStatus& node) {
   const uint64_t left_before = std::exchange(progress_.replicas_left, node.replicas + node.incoming);
   progress_.bytes_left = node.object_bytes;
   progress_.replicas = std::max(progress_.replicas, progress_.replicas_left);
@@ -174,16 +175,18 @@ void DrainOperation::Follow(const NodeStatus& node) {
              "are, so "
              "do not stop it. Add a node and ask again, "
              "or give up with `rangewell drain --cancel {1}`",
-             node.stranded, node_)});
+             node.stranded, node_)},
+        pool.tiers.size() > 1 ? kDriveRestsFor : 0s);
   }
   obstructed_since_ = kNever;
   LookSoon();
 }
 
 // A server that has just restarted has a partial view of the pool for a moment.
-void DrainOperation::EndIfItLasts(Status obstacle) {
+// A drive offers no room while it rests.
+void DrainOperation::EndIfItLasts(Status obstacle, Duration longer) {
   obstructed_since_ = std::min(obstructed_since_, loop().Now());
-  if (obstacle.code() == Code::kDenied || loop().Now() - obstructed_since_ >= kSilenceLimit) {
+  if (obstacle.code() == Code::kDenied || loop().Now() - obstructed_since_ >= kSilenceLimit + longer) {
     return End(std::move(obstacle));
   }
   LookSoon();

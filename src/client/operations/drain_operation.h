@@ -27,8 +27,8 @@ class DrainOperation final : public Operation {
   void BeginIfOthersAnswer(const PoolStatus& pool, const NodeStatus& node);
   void Withdraw(const PoolStatus& pool, const NodeStatus& node);
   void Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel);
-  void Follow(const NodeStatus& node);
-  void EndIfItLasts(Status obstacle);
+  void Follow(const PoolStatus& pool, const NodeStatus& node);
+  void EndIfItLasts(Status obstacle, Duration longer = 0s);
 
   Context& context_;
   const std::string node_;

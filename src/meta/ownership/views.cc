@@ -478,11 +478,6 @@ void Views::ForgetNodes(const std::function<bool(NodeId)>& named) {
 
 // A node that has been let in as one of them needs their tombstones until it is in a view.
 bool Views::ForgetUnnamed() {
-  // A held disk would take the floor that rises for this to show a change, and give the shard up.
-  const auto holds_disks = [](const NodeInfo& node) {
-    return node.up() && node.heartbeat.held_replicas() > 0;
-  };
-  if (std::ranges::any_of(services_.roster.nodes(), holds_disks)) return true;
   if (unnamed_ != kAbsent) return true;
   // So do held replicas, whose nodes are not absent. A node connects anew to have them released.
   const auto holds = [&](const NodeInfo& node) {
@@ -532,7 +527,11 @@ void Views::DropForgotten() {
   for (const auto& absence : log.head.absences()) {
     if (absence.forgotten()) left = std::max(left.value_or(Stamp()), wire::StampOf(absence.left()));
   }
-  if (!left || (*left > log.floor() && !tombstones_.full() && !OthersWereSyncedSince(*left))) return;
+  if (!left) return;
+  // A pool that no operator ordered may stand in for another, whose disks take a floor that rises for a
+  // change.
+  const bool costs_nothing = wire::IsOrdered(services_.membership.map()) && OthersWereSyncedSince(*left);
+  if (*left > log.floor() && !tombstones_.full() && !costs_nothing) return;
   log_.Amend().RaiseFloor(*left);
   DropForgottenUpToFloor(log_.Amend());
   Changed();

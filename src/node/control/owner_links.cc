@@ -75,7 +75,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
     for (auto& [address, link] : links_) {
       if (link.channel) Redial(link, "reconnecting, to have a drive that is back judged");
     }
-    shards_ = ShardTable(joined, /*damaged=*/true);
+    shards_.Rejoin(joined);
     SetLeases();
   };
   disk_labels_.emplace(loop, *store.disk(),

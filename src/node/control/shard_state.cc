@@ -46,6 +46,12 @@ kept::Shard ShardState::Save() const {
   return saved;
 }
 
+ShardState ShardState::Rejoined(const kept::Shard& joined) const {
+  ShardState state(joined, /*damaged=*/true);
+  state.view_ = view_;
+  return state;
+}
+
 Time ShardState::lease_ends() const { return std::max(granted_ + kLease, renewed_until_); }
 
 bool ShardState::LeaseIsOverdue(Time now) const {

@@ -17,6 +17,8 @@ class ShardState {
   // With `damaged`, replicas may be missing that were not evicted.
   ShardState(const kept::Shard& saved, bool damaged);
   kept::Shard Save() const;
+  // It has no lease, and no poll can give it one. But it still votes, so that other nodes keep theirs.
+  ShardState Rejoined(const kept::Shard& joined) const;
 
   uint64_t epoch() const { return epoch_; }
   uint64_t term() const { return term_; }

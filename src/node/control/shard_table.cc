@@ -27,6 +27,10 @@ void ShardTable::Save(kept::Control& saved) const {
   for (const Shard& shard : shards_) *saved.add_shards() = shard.state.Save();
 }
 
+void ShardTable::Rejoin(const kept::Control& joined) {
+  for (int i = 0; Shard & shard : shards_) shard = {shard.state.Rejoined(joined.shards(i++))};
+}
+
 size_t ShardTable::CountUnattached() const { return std::ranges::count(shards_, 0, &Shard::server); }
 
 ShardState* ShardTable::AttachedTo(uint64_t server, uint32_t shard) {

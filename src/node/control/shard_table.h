@@ -31,6 +31,7 @@ class ShardTable {
   explicit ShardTable(size_t shards = 0) : shards_(shards) {}
   ShardTable(const kept::Control& saved, bool damaged);  // As for a ShardState.
   void Save(kept::Control& saved) const;
+  void Rejoin(const kept::Control& joined);  // As in DiskLabels::Hooks.
 
   size_t size() const { return shards_.size(); }
   uint64_t ServerOf(uint32_t shard) const { return shards_[shard].server; }

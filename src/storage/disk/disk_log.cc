@@ -4,13 +4,14 @@
 
 #include <cstring>
 
+#include "base/drive_limits.h"
+
 namespace rangewell::storage {
 namespace {
 
 // Reads share the drive with these, and its thread with the copying.
 constexpr size_t kBlocksPerWrite = 256;
 constexpr size_t kMaxWritesAtOnce = 4;
-constexpr Duration kRestAfterFailure = 10s;
 constexpr Duration kSpentFor = 10s;
 // A block is bad if its write has failed so often, on a drive that takes labels.
 constexpr int kFailuresOfABadBlock = 3;
@@ -348,7 +349,7 @@ void DiskLog::NoteWriteError(int error) {
   ++counters_.errors;
   if (!resting())
     spdlog::error("cannot write to {}: {}. What is evicted meanwhile is lost", name(), std::strerror(error));
-  resting_until_ = owner_.Now() + kRestAfterFailure;
+  resting_until_ = owner_.Now() + kDriveRestsFor;
 }
 
 // In order, so that an object's last write is the last to be looked at.

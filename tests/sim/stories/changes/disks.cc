@@ -625,9 +625,9 @@ TEST_P(Disks, ButItIsNotForgottenWithAnotherNode) {
 }
 
 // These two are known issues.
-TEST_P(Disks, ButACopyThatIsTwelveSecondsOldCanStillBeEmptied) {
+TEST_P(Disks, ButACopyThatIsTwentySecondsOldCanStillBeEmptied) {
   BeginWithOneCopy();
-  sim->RunFor(10s);
+  sim->RunFor(18s);
   Put("changing"), Remove("changing");
   sim->RunFor(2s);
   StartFromBackup(*holder);
@@ -730,8 +730,8 @@ TEST_P(Disks, OneThatAnswersWhileTheLedgerIsAwayStaysHeldAndStopsNoRead) {
   ExpectServed(*holder);
 }
 
-// A known issue. The node's leases are still fresh, so it gives them up.
-TEST_P(Disks, ButOneThatAnswersJustAsTheLedgerFailsWronglyStopsReads) {
+// The node's leases are still fresh, so it gives them up. That it then serves nothing is a known issue.
+TEST_P(Disks, OneThatAnswersJustAsTheLedgerFailsStopsOnlyItsOwnNodesReads) {
   BeginWithOneCopy(/*drives=*/1);
   Put("in memory", /*replicas=*/3);
   Silence();
@@ -744,7 +744,8 @@ TEST_P(Disks, ButOneThatAnswersJustAsTheLedgerFailsWronglyStopsReads) {
   Heal();
   Cut(sim->ledger().place().id);
   sim->RunFor(25s);
-  EXPECT_FALSE(Read("in memory").ok());
+  EXPECT_CODE(Read("in memory"), kOk);
+  EXPECT_FALSE(HasLease(*holder));
   Heal();
   ExpectServed(*holder);
 }
@@ -768,7 +769,8 @@ TEST_P(Disks, OneThatFailsToOpenDelaysNoStartAndCausesNoMissForALease) {
   while (GetParam() % 2 == 0 && Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), killed + 13s);
   EndSilence();
   holder->media[0].opens = true;
-  if (GetParam() % 2 == 0) Until([&] { return HeldDrives() == 0; });
+  while (GetParam() % 2 == 1 && sim->now() < killed + 13s) ASSERT_NE(Read("k").status.code(), Code::kMiss);
+  Until([&] { return HeldDrives() == 0; });
   ExpectServed(*holder);
 }
 

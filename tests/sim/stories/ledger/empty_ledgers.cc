@@ -180,9 +180,11 @@ TEST_P(EmptyLedger, NorDoesForgettingANodeOfTheNewPool) {
 TEST_P(EmptyLedger, AHeldDiskIsJudgedAsSoonAsItsOwnLedgerReturns) {
   BeginWithADisk();
   const LedgerService::Contents unmounted = RebootWith({});
+  const auto on_disk = first().unjudged;
   sim->RunFor(60s);
   ASSERT_GT(HeldReplicas(), 0U);
   if (GetParam() % 2 == 0) Remove("k");
+  first().unjudged = on_disk;
   sim->ReplaceLedger(unmounted);
   if (GetParam() > 2) RestartMetas();
   sim->RunFor(60s);

@@ -1,0 +1,10 @@
+// What nodes and clients must agree on about drives.
+#pragma once
+
+#include "base/time.h"
+
+namespace rangewell {
+
+inline constexpr Duration kDriveRestsFor = 10s;  // After a write has failed.
+
+}  // namespace rangewell
