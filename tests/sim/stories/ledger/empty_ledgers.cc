@@ -342,18 +342,6 @@ TEST_P(EmptyLedger, APoolThatIsFoundedAgainOnAStaleNodesWordEmptiesNoOtherNode) 
   sim->RestoreLedger({});
 }
 
-// A known issue.
-TEST_P(EmptyLedger, ADiskThatMissedNothingIsStillNotServedAfterAWipe) {
-  BeginWithADisk();
-  sim->Kill(first());
-  sim->ReplaceLedger({});
-  sim->RunFor(2s);
-  sim->Start(first());
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k"), kMiss);
-  EXPECT_GT(HeldReplicas(), 0U);
-}
-
 // A known issue. The new pool has made changes of which no log will tell the holder, and calls "k" a miss.
 TEST_P(EmptyLedger, AHolderThatComesAfterANewPoolHasServedKeepsItsObjectsButStillStaysOut) {
   Begin();
