@@ -41,8 +41,8 @@
 | `APageThatCannotBeReadInEitherTableCostsOnlyItsOwnRows`, `AFlippedBitChangesNothing` | [The ledger's file has more trees](bugs/damaged-key-out-of-order.md) | Weaker at first: neither showed that it had reached its case | They assert it again, and are as strict |
 | The tests of a key that is out of order in that file | The mirror caught their damage before the checks of order could | Another fault, and not a wider one | Both forms run |
 | The tests that name the protocol's number, `is_trusted` and `vllm_in_process.py` | They follow the new number and a renamed field. `is_trusted` had a stray import, which failed 12 tests | The same checks. Nobody else has read them | |
-| `EmptyNodesDoNotOutvoteASurvivor`, `KeptMemoryOutlastsServersThatStartLateOnOne`, `NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded`, `AllAtOnceLoseNothing` with a wipe, and the two stories of a forgotten sync | They lose the ledger and a witness's memory, so [their objects are held](doubt.md#in-the-product) | Weaker: an operator's command comes before the same reads | |
-| The simulator's checks of misses and drops, and its recovery | The same | Weaker: a held replica may be a miss, until the run ends with that command. A hold under a sound ledger fails the run | |
+| `EmptyNodesDoNotOutvoteASurvivor`, `NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded`, and the two stories of a forgotten sync | They lose the ledger and a witness's memory, so [their objects are held](doubt.md#in-the-product) | Weaker: an operator's command comes before the same reads | |
+| The simulator's checks of misses and drops, and its recovery | The same | Weaker: a held replica may be a miss, until the run ends with that command. A hold under a sound ledger fails the run, but on a cloned node. So does one that lasts though no node has lost its marks, unless the log has a gap that awaits nobody | |
 | Three stories of relays in `crowds.cc` | In seed 5's new run the first relay is opened for heat, and so pulls behind the readers | They wait up to 500 ms for its first part, which they used to expect as the crowd ended | |
 | The tests of models from the hub | [A download is no longer trusted](bugs/hub-cache-was-trusted.md) | Stricter about wrong state | |
 

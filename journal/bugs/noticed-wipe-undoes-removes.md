@@ -8,4 +8,6 @@
 
 **The fix.** A repair opens a gap, and a node that was away holds its replicas until every member of the last known view has shown its mark: [doubt.md](../doubt.md#in-the-product).
 
+At first an empty node kept no marks through a graceful restart, so a clean stop and a wipe held every object. It now keeps them, unless it was drained: `AllAtOnceLoseNothing`.
+
 **The test.** `AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted` failed on all 4 seeds without the fix.
