@@ -59,3 +59,5 @@ A node or a disk still drops the shard in these cases. `AShardThatANodeHadToDrop
 - It has missed a lost tombstone that no mark has. Witnesses have the latest 32 to 63, but only those in the head, 0 to 31, until a new owner has filled a batch, or with over 1,024 shards. Labels have none.
 - The tombstones are of a history that has gone on apart from the log.
 - It fell silent before a lost `forget` of another node, and has missed a change.
+
+A server's own mark at first brought views without their members. If the standby had died and the nodes all restarted, nothing could close them, and changes waited for the dead. The mark now has the members' addresses. `QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidToo` showed it.

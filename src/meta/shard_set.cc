@@ -102,7 +102,7 @@ void ShardSet::KeepOwnMarks() {
     if (!shard.tenure().open()) return;
     const LogState& log = shard.tenure().log().counted();
     pool_id = log.head.pool_id();
-    marks[shard.tenure().shard()] = std::make_shared<const wire::Mark>(WitnessMarkOf(log));
+    marks[shard.tenure().shard()] = std::make_shared<const wire::Mark>(WitnessMarkOf(log, services_.roster));
   });
   if (!marks.empty()) services_.own_marks.Keep(pool_id, std::move(marks));
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
+
 namespace rangewell::meta {
 namespace {
 
@@ -60,12 +62,17 @@ std::string DescribeRecent(const LogState& log) {
   return recent.SerializeAsString();
 }
 
-wire::Mark WitnessMarkOf(const LogState& log) {
+wire::Mark WitnessMarkOf(const LogState& log, Roster& roster) {
   wire::Mark mark = log.DescribePast();
   *mark.mutable_position() = log.position();
   *mark.mutable_floor() = log.head.floor();
   *mark.mutable_views() = log.head.views();
-  for (wire::View& view : *mark.mutable_views()) view.clear_gone();
+  for (wire::View& view : *mark.mutable_views()) {
+    view.clear_gone();
+    // The view's list may be lost with the ledger, and a member that restarts can no longer name itself.
+    for (const NodeList::Member& member : log.Nodes(view.members()))
+      view.add_addresses(StableHash(roster[member.node].address()));
+  }
   mark.set_bounds(DescribeBounds(log));
   mark.set_recent(DescribeRecent(log));
   return mark;

@@ -14,7 +14,7 @@ namespace rangewell::meta {
 // These two are for the fields of a mark.
 std::string DescribeBounds(const LogState& log);
 std::string DescribeRecent(const LogState& log);
-wire::Mark WitnessMarkOf(const LogState& log);
+wire::Mark WitnessMarkOf(const LogState& log, Roster& roster);
 
 // Before the log takes the marks' history, with the latest mark first. Raises its base and its checkpoint
 // past all lost changes but those whose tombstones it gives.
