@@ -6,7 +6,8 @@
 
 **The cause.** A node took a closed connection for the end of its long read. But a client closes that of a slow request, and asks again on another.
 
-**The fix.** That rule is gone. A client that has had no connection for 0.5 s on which to say that a read has ended opens one. A dead client's read lasts 5 s, as promise 15 says.
+**The fix.** That rule is gone. A read that has timed out needs no message, since the node knows its deadline. A dead client's read lasts up to 5 s, as promise 15 says.
+My first version had the client open a connection after 0.5 s to say so. Another tester, a model, closed the client before that, and five new objects of six were evicted.
 Keeping the object for 2 s after a close would have been simpler, but a slower retry would still lose it.
 
 **The test.** `test_puts_evict_idle_objects_before_those_in_mid_read` is back on real processes, since the story that had replaced it missed this. It failed in three runs of four before.

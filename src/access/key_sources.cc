@@ -63,8 +63,9 @@ Result<Keys> LoadRenewal(const KeySources& sources, const io::TlsContext::Ptr& o
   for (size_t check = 0; check < report.size() && !keys->tls->HasCertificateOf(*old); ++check) {
     // One that only some peers accept is better than one that has expired.
     const bool counts = check == io::kAsServer || !io::OwnCertificateHasExpired(*old);
-    if (counts && !report.at(check).ok() && report.at(check).message() != in_use.at(check).message())
-      return report.at(check);
+    const Status& fault = report.at(check);
+    const bool as_before = fault.code() != Code::kDenied && fault.message() == in_use.at(check).message();
+    if (counts && !fault.ok() && !as_before) return fault;
   }
   in_use = report;
   return keys;

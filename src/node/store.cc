@@ -208,14 +208,14 @@ void Store::MakeReadable(Replica& replica, Time now) {
   stats_.object_bytes += replica.size;
 }
 
-Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read) {
+Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read, Time deadline) {
   const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
   if (replica == nullptr || leases_.holds().Of(replica->key_hash(), replica->origin().stamp) != Holds::kFree)
     return {};
-  if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read);
+  if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read, deadline);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
   storage::DiskPin copy = disk_->tier().Open(*replica);
@@ -275,9 +275,9 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (InPolicy(*replica)) policy_->Touch(*replica, replica->last_used);
 }
 
-void Store::NoteReads(Replica& replica, uint32_t reads, uint64_t long_read) {
+void Store::NoteReads(Replica& replica, uint32_t reads, uint64_t long_read, Time deadline) {
   const Time now = hooks_.now();
-  replica.NoteReads(reads, now, long_read);
+  replica.NoteReads(reads, now, long_read, deadline);
   ReturnToPolicy(replica);
   if (InPolicy(replica)) policy_->Read(replica, now);
   spares_.NoteRead(replica);

@@ -180,8 +180,8 @@ class Store {
   };
   // A further request of a read that has been counted is a use, but not another read.
   enum Purpose { kRead, kFurtherRequest, kNoUse };
-  // `long_read` is the id of a read that will make further requests, until EndLongRead.
-  Opened Open(const Version& version, Purpose purpose, uint64_t long_read = 0);
+  // `long_read` is the id of a read that will make further requests, until EndLongRead or its `deadline`.
+  Opened Open(const Version& version, Purpose purpose, uint64_t long_read = 0, Time deadline = kNever);
   void EndLongRead(const Version& version, uint64_t id);
   // These two are null unless it is in memory.
   Pin Use(const Version& version) { return Open(version, kRead).in_memory; }
@@ -323,7 +323,7 @@ class Store {
   void MakeReadable(Replica& replica, Time now);
   void ExpectExpiry(const Replica& replica);  // For each that is published.
   void NoteExpiry(std::string_view key, uint64_t expires_ms);
-  void NoteReads(Replica& replica, uint32_t reads, uint64_t long_read = 0);
+  void NoteReads(Replica& replica, uint32_t reads, uint64_t long_read = 0, Time deadline = kNever);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
   Pin Unlist(Replica& replica, ReplicaEvent::Kind why = ReplicaEvent::kDropped, const Arrival& room_for = {});

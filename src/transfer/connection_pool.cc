@@ -17,7 +17,6 @@ constexpr size_t kMaxHandshakes = 4;  // With one node.
 constexpr size_t kMaxTold = 64;
 constexpr Duration kTellTimeout = 1s;
 constexpr size_t kMaxUnmentioned = 256;
-constexpr Duration kDialForMentionsAfter = 500ms;
 
 }  // namespace
 
@@ -94,7 +93,6 @@ ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credential
       max_idle_(max_idle),
       local_nodes_(local_nodes),
       serve_timer_(loop.NewTimer()),
-      mention_timer_(loop.NewTimer()),
       flush_timer_(loop.NewTimer()),
       timer_(loop.NewTimer()) {}
 
@@ -123,14 +121,6 @@ void ConnectionPool::Mention(const std::string& node, wire::Message message) {
   }
   if (unmentioned_.size() >= kMaxUnmentioned) unmentioned_.clear();  // Their nodes have probably gone.
   unmentioned_.emplace(node, std::move(message));
-  if (mention_timer_->pending()) return;
-  mention_timer_->Set(loop_.Now() + kDialForMentionsAfter, [this] {
-    // Any request that is answered leaves an idle connection.
-    std::map<std::string, wire::Message> requests;
-    for (const auto& [to, mention] : unmentioned_)
-      *requests[to].mutable_get_manifest() = mention.end_read().version();
-    for (auto& [to, request] : requests) Tell(to, std::move(request));
-  });
 }
 
 bool ConnectionPool::HasIdle(const std::string& node) const {

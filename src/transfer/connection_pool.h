@@ -99,8 +99,8 @@ class ConnectionPool {
       const std::string& node, wire::Message message,
       const std::function<void(wire::Answer)>& answered = [](wire::Answer) {});
 
-  // Sends an EndRead, which has no answer and may be lost. It takes a connection that is idle, or the next
-  // that comes to be, and opens one only if none does soon.
+  // Sends a message that has no answer and may be lost. It opens no connection, but takes one that is idle,
+  // or the next that comes to be.
   void Mention(const std::string& node, wire::Message message);
 
   // Whether a transfer to `node` should Wait, instead of calling Take.
@@ -156,7 +156,6 @@ class ConnectionPool {
   size_t idle_count_ = 0;
   std::vector<std::string> unflushed_;  // Nodes whose idle connections may have bytes queued.
   std::multimap<std::string, wire::Message> unmentioned_;  // By node.
-  std::unique_ptr<io::Timer> mention_timer_;
   std::unique_ptr<io::Timer> flush_timer_;
   std::unique_ptr<io::Timer> timer_;
   std::list<std::unique_ptr<NodeRequest>> told_;  // Last, since they hold connections.

@@ -195,9 +195,9 @@ BUGS = [
     ),
     Bug(
         "a read that has given up keeps its object, so new ones are evicted",
-        "src/transfer/connection_pool.cc",
-        "kDialForMentionsAfter = 500ms;",
-        "kDialForMentionsAfter = 1h;",
+        "src/node/serve/answer_handler.cc",
+        "read.read_id() : 0, deadline_)",
+        "read.read_id() : 0)",
     ),
     Bug(
         "a read that goes on receiving after its call has ended",

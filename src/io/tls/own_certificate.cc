@@ -42,8 +42,11 @@ Result<int> ShakeHands(const TlsContext& context, const std::string& host) {
   }
   const long verdict = SSL_get_verify_result(checker);
   const std::string error = "TLS 1.3 cannot use it, so check its type of key (" + TakeOpenSslError() + ")";
-  return Refusal(host.empty() ? " as a client's, which needs clientAuth" : " for " + host,
-                 verdict == X509_V_OK ? error.c_str() : X509_verify_cert_error_string(verdict));
+  const Status refusal =
+      Refusal(host.empty() ? " as a client's, which needs clientAuth" : " for " + host,
+              verdict == X509_V_OK ? error.c_str() : X509_verify_cert_error_string(verdict));
+  const bool out_of_date = verdict == X509_V_ERR_CERT_NOT_YET_VALID || verdict == X509_V_ERR_CERT_HAS_EXPIRED;
+  return Status(out_of_date ? Code::kDenied : refusal.code(), refusal.message());
 }
 
 }  // namespace

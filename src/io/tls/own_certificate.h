@@ -9,7 +9,7 @@
 namespace rangewell::io {
 
 // A certificate that fails one of these may serve all the same, since peers may trust other authorities than
-// its owner does, and etcd may ask for none.
+// its owner does, and etcd may ask for none. One that is outside its dates, which is kDenied, cannot.
 enum CertificateCheck {
   kAsServer,    // A peer with the same authorities accepts it for `host`, if that is not empty.
   kAsClient,    // So does a server that asks for it, if it is `shown_to_servers`.

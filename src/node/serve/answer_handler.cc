@@ -37,7 +37,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const Store::Purpose purpose = PurposeOf(read, session_.worker().egress().reads());
   long_read_ = read.long_read();
   session_.stream().socket().MarkAsBackground(purpose == Store::kNoUse);
-  auto [replica, on_disk] = store.Open(version, purpose, read.long_read() ? read.read_id() : 0);
+  auto [replica, on_disk] = store.Open(version, purpose, read.long_read() ? read.read_id() : 0, deadline_);
   auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();
   if (!replica && !on_disk && !relay) return {wire::MISS};

@@ -23,7 +23,7 @@ uint16_t TagOf(uint64_t id) { return std::max<uint16_t>(static_cast<uint16_t>(id
 
 }  // namespace
 
-void ReadHistory::Add(uint32_t reads, Time now, uint64_t long_read) {
+void ReadHistory::Add(uint32_t reads, Time now, uint64_t long_read, Time deadline) {
   if (long_read != 0) {
     Tags tags = now < long_read_until_ ? std::bit_cast<Tags>(long_read_) : Tags();
     auto* place = std::ranges::find(tags, TagOf(long_read));
@@ -33,7 +33,7 @@ void ReadHistory::Add(uint32_t reads, Time now, uint64_t long_read) {
       in_demand_until_ = std::max(in_demand_until_, long_read_until_);
     *place = TagOf(long_read);
     long_read_ = std::bit_cast<uint64_t>(tags);
-    long_read_until_ = now + kLongestPauseInARead;
+    long_read_until_ = std::max(long_read_until_, std::min(deadline, now + kLongestPauseInARead));
   }
   if (reads == 0) return;
   reads_.Add(now, kReadsFadeOver, reads);
@@ -104,9 +104,9 @@ Holding Replica::ToHolding() const {
           .charge = charge};
 }
 
-void Replica::NoteReads(uint32_t count, Time now, uint64_t long_read) {
+void Replica::NoteReads(uint32_t count, Time now, uint64_t long_read, Time deadline) {
   if (!reads_) reads_ = std::make_unique<ReadHistory>();
-  reads_->Add(count, now, long_read);
+  reads_->Add(count, now, long_read, deadline);
   last_used = now;
 }
 

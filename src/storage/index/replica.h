@@ -49,8 +49,8 @@ struct Holding {
 class ReadHistory {
  public:
   // A further request of a read that has been counted is 0 reads. `long_read` is 0, or the id of a read that
-  // will make further requests.
-  void Add(uint32_t reads, Time now, uint64_t long_read);
+  // will make further requests, until its `deadline` at the latest.
+  void Add(uint32_t reads, Time now, uint64_t long_read, Time deadline = kNever);
   void EndLongRead(uint64_t id);
   // About the reads of the last two seconds.
   double recent(Time now) const;
@@ -91,7 +91,7 @@ class Replica {
   Holding ToHolding() const;
 
   // Counts as a use too.
-  void NoteReads(uint32_t count, Time now, uint64_t long_read = 0);
+  void NoteReads(uint32_t count, Time now, uint64_t long_read = 0, Time deadline = kNever);
   void EndLongRead(uint64_t id);
   const ReadHistory* reads() const { return reads_.get(); }  // Null if it has never been read.
   bool BeingRead(Time now) const { return reads_ && reads_->BeingRead(now); }

@@ -147,6 +147,7 @@ def test_nor_an_expired_one_after_a_start_with_one_that_was_not_yet_valid(
     cluster.restart(META)
     cluster.await_page(META, "/healthz")
     assert "expired" in issuer.await_verdict(issuer.renew(begin=-120, seconds=-60))
+    assert "not yet valid" in issuer.await_verdict(issuer.renew(begin=7200))
 
 
 def test_nor_is_one_that_etcd_would_refuse(start_pool: Callable[..., LocalPool]) -> None:

@@ -787,6 +787,20 @@ TEST_F(StoreWithDisk, ACrashLosesNoLabelledObjectThatHasSinceBeenCarriedOn) {
   EXPECT_FALSE(Has(0));
 }
 
+TEST_F(StoreWithDisk, AnObjectThatIsReadInMemoryKeepsItsPlaceOnTheDrive) {
+  Start(4 * kMiB, 16 * kMiB);
+  PushOut(Put());
+  for (int i = 0; i < 3; ++i) store_->Open(VersionFor(0), Store::kRead), RunDrives();
+  for (int i = 0; i < 1000; ++i, now_ += 1min) {
+    ASSERT_FALSE(store_->Open(VersionFor(0), Store::kRead).on_disk);
+    store_->TakeUsage();
+    Put();
+  }
+  Label();
+  Restart();
+  EXPECT_TRUE(Has(0) && ReadFromDisk(0));
+}
+
 TEST_F(StoreWithDisk, ManyNeighboursThatWereReadAreAllCarriedOnEvenAfterARestart) {
   for (const bool restart : {false, true}) {
     store_.reset(), drives_.clear(), puts_ = 0;
