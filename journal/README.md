@@ -222,6 +222,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
+- [failure-forgotten-during-a-hold.md](bugs/failure-forgotten-during-a-hold.md): A lost replica was never rebuilt if the other was held through a takeover
 - [false-miss-as-an-unlisted-node-restarts.md](bugs/false-miss-as-an-unlisted-node-restarts.md): A false miss as a node that only another server heard starts from its disk
 - [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect

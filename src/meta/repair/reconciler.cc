@@ -246,7 +246,8 @@ void Reconciler::OrderRepair(Entry& entry, NodeId target) {
 // An entry stays for as long as an absent node may hold it, so that only its key's changes need tombstones.
 void Reconciler::TidyAway(Entry& entry) {
   // Without the entry, a failure would look like an eviction once an unknown holder has come back.
-  const bool failure_matters = entry.described && std::ranges::any_of(entry.copies, &Copy::failed) &&
+  const bool failure_matters = (entry.described || entry.inherited) &&
+                               std::ranges::any_of(entry.copies, &Copy::failed) &&
                                catalog_.UnheardOf(nullptr).passed_by;
   if (entry.Count(Copy::kGone) == entry.copies.size() && !failure_matters) return Forget(entry);
   ++lost_;

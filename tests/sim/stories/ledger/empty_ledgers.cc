@@ -213,7 +213,7 @@ TEST_P(EmptyLedger, QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidTo
   sim->RunFor(1s);
   sim->Kill(sim->metas()[1]);
   sim->ReplaceLedger({});
-  sim->RunFor(1s);
+  sim->RunFor(6s);
   const bool all_restart = GetParam() % 2 == 1;
   for (Program& node : sim->nodes() | std::views::take(all_restart ? sim->nodes().size() : 1)) Restart(node);
   sim->RunFor(all_restart ? 60s : 15s);

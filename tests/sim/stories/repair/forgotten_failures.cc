@@ -54,6 +54,32 @@ TEST_P(Failures, OutlastAWriterThatAsksWhileTheRestartedHolderIsListed) {
   EXPECT_EQ(Holders("k").size(), 2U);
 }
 
+TEST_P(Failures, OutlastAHoldOfTheOtherReplica) {
+  Begin({.nodes = 3, .shards = 1});
+  Put("k");
+  const Version version = Latest("k").version;
+  Program &damaged = *Holders("k")[0], &sleeper = *Holders("k")[1];
+  MakeAbsent(sleeper);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  for (Program& node : sim->nodes()) {
+    if (&node != &sleeper && &node != &damaged) Restart(node);
+  }
+  sim->ReplaceLedger({});
+  sim->Resume(sleeper);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  sim->RunFor(40s);
+  ASSERT_TRUE(sleeper.Doubts(version));
+  sim->Kill(Owner("k"));  // So that only an inventory tells of it, to an entry from a mirror.
+  sim->RunFor(50ms);
+  for (Program& node : sim->nodes()) {
+    if (&node != &sleeper && sim->DamageReplica(node, version, 100)) node.node->store().ReportDamage(version);
+  }
+  sim->RunFor(5s);
+  AcceptTheRiskFor("k");
+  sim->RunFor(20s);
+  EXPECT_EQ(Holders("k").size(), 2U);
+}
+
 TEST_P(Failures, IncludeADropForAClearThatNeverTakesEffect) {
   Begin({.nodes = 2, .metas = 1, .shards = 1});
   for (int i = 0; i < 40; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 100));
