@@ -69,7 +69,8 @@ constexpr FieldLimit kQuotaUses[] = {Repeated(kMaxQuotas, Nested(QuotaUses::kUse
 constexpr size_t kMaxViews = 4096;
 constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
 constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
-                                Repeated(2, Nested(View::kServersFieldNumber, kServer))};
+                                Repeated(2, Nested(View::kServersFieldNumber, kServer)),
+                                Bytes(View::kAddressesFieldNumber, 0)};
 constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber),
                                 Nested(Mark::kFloorFieldNumber),
                                 Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView)),

@@ -5,8 +5,18 @@
 #include "meta/log/cell_checksum.h"
 #include "meta/log/ledger_keys.h"
 #include "meta/log/recall.h"
+#include "wire/fields.h"
 
 namespace rangewell::meta {
+
+void ReturnAddressesToViews(wire::LogHead& head) {
+  for (const wire::View& apart : head.addresses_of_views()) {
+    for (wire::View& view : *head.mutable_views()) {
+      if (wire::TagOf(view) == wire::TagOf(apart)) *view.mutable_addresses() = apart.addresses();
+    }
+  }
+  head.clear_addresses_of_views();
+}
 
 std::set<uint64_t> ListsOf(const wire::LogHead& head) {
   std::set<uint64_t> lists{head.drives()};
@@ -73,6 +83,7 @@ LogReader::Found LogReader::Assemble(uint32_t shard) {
   if (cell == heads_.end()) return {};
   LogState log;
   bool sound = ParseChecked(cell->second, log.head);
+  ReturnAddressesToViews(log.head);
   if (sound && log.head.pool_id() != membership_.map().pool_id()) return {.leftovers = true};
   for (const wire::View& view : log.head.views()) sound = sound && AddList(log, view.members());
   for (const auto& absence : log.head.absences()) sound = sound && AddList(log, absence.nodes());

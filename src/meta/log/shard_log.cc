@@ -49,7 +49,14 @@ void ShardLog::Append() {
   awaiting_entry_ = std::exchange(awaiting_draft_, {});
   draft_.ForgetUnusedLists();
   ++services_.stats.log_entries;
-  services_.writer.Write(CheckedCell(keys::Head(shard_), draft_.head));
+  wire::LogHead stored = draft_.head;
+  for (wire::View& view : *stored.mutable_views()) {
+    if (view.addresses().empty()) continue;
+    wire::View& apart = *stored.add_addresses_of_views();
+    *apart.mutable_id() = view.id();
+    apart.mutable_addresses()->Swap(view.mutable_addresses());
+  }
+  services_.writer.Write(CheckedCell(keys::Head(shard_), stored));
   // The copy also keeps its lists from being swept away while it is queued.
   services_.writer.WhenWritten(lifetime_.Guard([this, entry = draft_]() mutable {
     landed_ = std::move(entry);

@@ -43,6 +43,8 @@ class ShardLog {
   void WhenWitnessed(io::Callback done);
   void DeleteWhenLanded(std::string key);  // A cell to which the draft has ceased to refer.
   void Count(bool witnessed);
+  // Changes wait for a witness, and no entry is on its way that a node could witness.
+  bool needs_an_entry() const { return !awaiting_witness_.empty() && !amended_ && !appending_; }
 
   // The view under which this owner grants leases, if that log has one yet.
   const wire::View* CurrentView(const LogState& log) const;

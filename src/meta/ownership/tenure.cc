@@ -186,6 +186,7 @@ void Tenure::Advance() {
   if (!services_.membership.confirmed() || phase_ == Phase::kReading) return;
   if (!open()) attachments_.Prompt(Attachment::kDetached);
   if (phase_ == Phase::kAttaching && HeardEveryone()) JudgeLog();
+  if (log_.needs_an_entry() && attachments_.CountFrom(Attachment::kReported) > 0) log_.Amend();
   if (log_.awaits_witnesses()) GatherWitnesses();
   if (open()) checkpoints_.Advance();
   const bool waiting = !open() || views_.Advance() || log_.awaits_witnesses();

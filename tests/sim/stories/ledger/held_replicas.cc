@@ -255,6 +255,36 @@ TEST_P(HeldReplicas, ARemoveWaitsForANodeToWitnessIt) {
   ExpectNotServed(version);
 }
 
+// They return too soon for a new view, whose entry they would witness.
+TEST_P(HeldReplicas, ButOnlyUntilItsWitnessesAreBackFromABlink) {
+  Begin({.metas = 1, .shards = 1});
+  PutOnASleeper();
+  sim->RunFor(30s);
+  NextLogWrite("k", LedgerService::Mishap::kNone, 200ms);
+  const Call& remove = sim->Remove(0, "k", 10s);
+  sim->RunFor(100ms);
+  for (Program& node : sim->nodes()) sim->network().ResetConnections(node.id(), 100), CutFromMetas(node);
+  sim->RunFor(500ms);
+  Heal();
+  EXPECT_CODE(sim->Await(remove), kOk);
+}
+
+// A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
+TEST_P(HeldReplicas, ARepairedLogStoresNoAddressesInItsViews) {
+  Begin({.metas = 1, .spare_metas = 1, .shards = 1});
+  sim->Start(sim->metas()[1]);
+  Put("k");
+  sim->RunFor(10s);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger({});
+  sim->Start(sim->metas()[0]);
+  Until([&] {
+    return sim->ledger().contents().cells.contains(HeadCell("k")) && Head("k").addresses_of_views_size() > 0;
+  });
+  const wire::LogHead head = Head("k");
+  for (const wire::View& view : head.views()) EXPECT_EQ(view.addresses_size(), 0);
+}
+
 // With the later seeds no server sees it happen, but the copy is in another etcd cluster.
 TEST_P(HeldReplicas, ARestoreThatIsNoticedUndoesNoRemoveWhoseWitnessesHaveRestarted) {
   Begin({.metas = 1, .shards = 1});
