@@ -10,4 +10,4 @@
 
 **The cost.** Such a copy is written again once in each pass of the drive, if it was used in that pass.
 
-**The test.** `AnObjectThatIsReadInMemoryKeepsItsPlaceOnTheDrive`.
+**The test.** `AnObjectThatIsReadInMemoryKeepsItsPlaceOnTheDrive` fails without the fix.

@@ -39,6 +39,12 @@ FOR_THE_CHECKER = [DOUBLE_SHED, LOST_OBJECT, NEEDLESS_REPAIR]
 
 BUGS = [
     Bug(
+        "a log that is repaired before a running witness has been heard",
+        "src/meta/ownership/tenure.cc",
+        "kRedialTime = 2 * kHeartbeatInterval;",
+        "kRedialTime = 0s;",
+    ),
+    Bug(
         "a repeated key is put again once the first has gone",
         "src/client/operations/put/put_many_operation.cc",
         "won_keys_.contains(object.key)",

@@ -10,8 +10,9 @@ namespace {
 
 constexpr size_t kWitnesses = 3;
 // Just after a wipe, nodes hang up on this server while one that has not noticed it is still confirmed. They
-// may be the only ones with the latest mark.
-constexpr Duration kRedialTime = 1s;
+// may be the only ones with the latest mark. Those that stay connected are enrolled only at their next
+// heartbeat.
+constexpr Duration kRedialTime = 2 * kHeartbeatInterval;
 constexpr Duration kLookAgainAfter = 50ms;
 
 bool IsOnlyFromDisk(const wire::ShardReport& report) {
@@ -258,8 +259,7 @@ void Tenure::JudgeLog() {
                                       : services_.standby.FedAt(shard()) > listening_since) &&
                         !log.head.views().empty() && all_reported(*log.head.views().rbegin());
   if (!informed && services_.loop.Now() < listening_since + kGatherNodesFor) return;
-  const bool all_up = services_.roster.count_up() == services_.roster.nodes().size();
-  if (!trusted && (!all_up || reports_.empty()) && services_.loop.Now() < began_ + kRedialTime) return;
+  if (!trusted && services_.loop.Now() < began_ + kRedialTime) return;
 
   index_ = warm ? earlier : std::make_shared<Index>();
   index_->terms = {warm ? log.position().term() : 0, term()};

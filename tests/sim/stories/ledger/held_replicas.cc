@@ -263,10 +263,42 @@ TEST_P(HeldReplicas, ButOnlyUntilItsWitnessesAreBackFromABlink) {
   NextLogWrite("k", LedgerService::Mishap::kNone, 200ms);
   const Call& remove = sim->Remove(0, "k", 10s);
   sim->RunFor(100ms);
-  for (Program& node : sim->nodes()) sim->network().ResetConnections(node.id(), 100), CutFromMetas(node);
+  for (Program& node : sim->nodes()) sim->Pause(node), sim->network().ResetConnections(node.id(), 100);
   sim->RunFor(500ms);
-  Heal();
+  ASSERT_FALSE(remove.ended());
+  for (Program& node : sim->nodes()) {
+    if (&node != sleeper) sim->Resume(node);
+  }
   EXPECT_CODE(sim->Await(remove), kOk);
+}
+
+// The stale node was its last view's only member. The witness is enrolled only at its next heartbeat.
+TEST_P(HeldReplicas, ARepairWaitsForAWitnessThatIsRunning) {
+  for (int start = 0; start < 10; ++start) {
+    Begin({.nodes = 2, .metas = 1, .shards = 1});
+    Put("k");
+    version = Latest("k").version;
+    Program& witness = sim->nodes()[0];
+    sleeper = &sim->nodes()[1];
+    const auto stop = [&](Program& node) {
+      sim->StopToRestart(node);
+      Until([&] { return node.paused(); });
+    };
+    stop(witness);
+    sim->RunFor(8s);
+    stop(*sleeper);
+    sim->Resume(witness);
+    ASSERT_TRUE(Remove("k").yes);
+    sim->RunFor(2s);
+    sim->Kill(sim->metas()[0]);
+    sim->ReplaceLedger({});
+    sim->Start(sim->metas()[0]);
+    sim->RunFor(start * 100ms);
+    sim->Resume(*sleeper);
+    ExpectNotServed(version);
+    TearDown();
+    sim.reset();
+  }
 }
 
 // A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
