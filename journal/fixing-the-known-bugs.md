@@ -6,11 +6,12 @@ Testers, all models, had listed about eighty bugs. This is the state of that lis
 
 | Kind | Fixed | Fixed in part | Open |
 | --- | --- | --- | --- |
-| Wrong answers | Two source addresses; blocks never computed; a decoder's foreign state; a disk's label number; going back to 0.1.0; early expiry after a cut; a short listing; a stopping node; the stop token | A `ttl` before its commit; weights that differ unseen | A remove's *false* for a silent holder. After a cold takeover [no fix exists](bugs/remove-says-false-for-a-silent-holder.md) |
-| Losses in plain use | Drains and repairs beside full drives or records; kept memory of a stale run; carried-on objects in a crash; descriptors and memory at a stop; a restart under a quota; `up`, `down` and `token`; a keeper's failed drive; busy relays; uses and budgets through a restart; less memory; replicas never rebuilt; a flood of concurrent puts; copies that stop | Drains and repairs under a quota; a keeper that is cut off; objects with attributes; new objects evicted first | |
-| Doubt | A late or empty ledger; a lost etcd; read errors at a start; a full drive; a stall; settings through a wipe | A disk after a wipe is held, but not served | Wrong dates, noticed wipes and three mishaps are mended [only in a patch](doubt.md). A disk left out and one lost write are mended only in the model |
-| Crashes, hangs and security | Revocations; `prompt_logprobs`; a failed `stat`; OpenSSL's settings in a client; disk settings; unusable certificates | A bad drive at a start; changes that wait for the dead; exit handlers; stalled logs; SQLite's first page; taken socket names | Broken links; takeovers in large pools; a local client's growth, and a view that keeps puts out |
-| Other promises | Late `put_many`; the replica log's "evicted"; `meta.replicas`; ranges that are iterators | Puts that give up early | The rest |
+| Wrong answers | Two source addresses; blocks never computed; a decoder's foreign state; a disk's label number; going back to 0.1.0; early expiry after a cut; a `ttl` before its commit; a short listing; a stopping node; the stop token | Weights that differ unseen | A remove's *false* for a silent holder. After a cold takeover [no fix exists](bugs/remove-says-false-for-a-silent-holder.md) |
+| Losses in plain use | Drains and repairs beside full drives or records; kept memory of a stale run; carried-on objects in a crash; descriptors and memory at a stop; a restart under a quota; `up`, `down` and `token`; a keeper's failed drive; busy relays; uses and budgets through a restart; less memory; replicas never rebuilt; a flood of concurrent puts; copies that stop | Drains and repairs under a quota; a keeper that is cut off; objects with attributes; a lone huge put; new objects evicted first | |
+| Doubt | A wrong date; a noticed wipe; three mishaps; a late or empty ledger; read errors at a start; a full drive; a stall; settings through a wipe. A lost etcd and a lost node together need `forget witnesses` | A disk that is left out, or a copy of one; a disk after a wipe; one lost write | Two copies of a ledger |
+| Crashes, hangs and security | `prompt_logprobs`; a failed `stat`; OpenSSL's settings; disk settings; unusable certificates; a bad drive at a start; changes that wait for the dead; stalled logs; SQLite's first page; a flapping ledger; takeovers in large pools | Revocations without a newline; exit handlers; taken socket names; broken links | Stalled backups of etcd; a local client's growth, and a view that keeps puts out |
+| Other promises | Late `put_many`; the replica log's "evicted"; `meta.replicas`; ranges that are iterators; a stray replica | Reads through a failover; puts that give up early; needless repairs; the documents' contradictions | Late calls, and the rest |
+| Tests that can't be trusted | Four of five planted bugs | | The checkers' allowances, and unsteady tests |
 
 ## What new testers found
 
@@ -20,18 +21,31 @@ Testers, all models, had listed about eighty bugs. This is the state of that lis
 | Four, on the first fixes, for 20 to 30 minutes | 19, of which about 10 came with a fix |
 | Three, on `d6428eb1`, for 40 to 50 minutes | 15, of which 6 came with a fix |
 | Two, on the later fixes, for about 20 minutes | 11, of which 7 came with a fix. One of those crashed nodes |
+| Three, on `adb7dee1`, for 35 to 55 minutes | 15, of which 10 came with a fix or lay in one |
+| Three, on the fixes after it, for 20 to 35 minutes | 20, nearly all in those fixes. One brought removed objects back, and one took a pool down for good |
 
 Every tester found something.
 
 ## What has not been tried
 
-- **These fixes have had no tester:** those for certificates, and all that mend a find of the last two testers. So have those for an adapter's file, a fitted length, remarks in the secret file and a save over a quota. The ones for disk settings and hung writes were only read.
-- **Some tests were not seen to fail without their fixes:** those of the rule that a quota evicts only for a put, of overlapping long reads, and two of held disks. Several began as expected failures.
-- **No GPU could be had,** in four tries.
-- The audit, the long run of seeds, fuzzing and `make test-planted` were not run on these fixes. Some new plants were run singly, and several of the last fixes have none.
+- **These fixes have had no tester:** all that mend a find of the last three testers, and those for a restart's allowance, hot objects on a drive, SQLite's first page, vLLM's reset and the first call for a GPU. Those for bad blocks, slow drives and rotten labels were only read.
+- **Some tests were not seen to fail without their fixes.** Their entries say so. Several began as expected failures.
+- [One GPU was had](into-the-gpu.md#the-first-run-on-a-gpu), in eight tries.
+- The whole audit, the long run of seeds, fuzzing, `make test-planted` and the fault test of many hosts were not run on these fixes. The product's newest rules on witnesses are not in the model.
 - No fix's cost was timed in turns with `217af9ec`, apart from `cold` and a small `slice`.
 - No test runs beside load in CI, and the unsteady tests that [steady-tests.md](steady-tests.md) leaves are unchanged.
-- With other timing, a story gave [a false miss](bugs/false-miss-as-an-unlisted-node-restarts.md), which has since been fixed.
+
+## Leads
+
+All are from models.
+
+- At `38f5234e`, three of 10,000 new seeds failed. 10200820 has a needless repair. In 25201513 a held disk meets another mishap of the ledger, and is dropped.
+  201469 has a miss of an object that its node had held since a wipe, just after that node restarted. It is not known whether the hold had ended.
+- A node that was paused for 12 minutes lacked all 57 objects that were checked. No logs were kept, and four repeats passed.
+- With no fault, five calls were *unavailable* well before their deadlines, since their key was being removed.
+- Behind LMCache, `/pause?mode=keep&clear_cache=true` gave HTTP 500 in three tries of five, with no control.
+- Testers' runs with wipes and restores lost objects, which they did not trace one by one.
+- By reading: damage in memory also drops a sound copy on a disk, and `Merge` discards a late drive's newer mark.
 
 ## What went wrong in the work
 
@@ -40,3 +54,5 @@ Every tester found something.
 - Any change to the protocol gives CI's 1,368 seeds new runs. One such change exposed [an old bug](bugs/map-guard-repeated-after-a-wipe.md).
 - Developers locked the files that they edited. Three waited 20 minutes for `messages.proto`, and the lead read their question 40 minutes late. That is one reason why the holding of doubted replicas missed its testers, and is only a patch.
 - A new message was added under the same protocol number, which broke reads from older nodes. Only a tester with the older programs could have noticed.
+- The same locks later held four developers in a ring for half an hour, and they edited one another's files by consent, against the rule. The naming of drives landed 25 minutes late, so its tester's finds stayed open.
+- Developers twice recorded a broken promise as a fix's "cost". Testers found both.

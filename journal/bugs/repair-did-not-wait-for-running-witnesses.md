@@ -12,4 +12,4 @@
 
 **What is left.** A witness that comes later still counts as a second history, and its tombstones are not logged again.
 
-**The test.** `ARepairWaitsForAWitnessThatIsRunning` failed before. The tester's script now shows no harm in 5 runs.
+**The test.** `ARepairWaitsForAWitnessThatIsRunning` fails without the fix. Its first form passed, since simulated nodes answer within milliseconds, so it pauses the witness for a second. The tester's script now shows no harm in 5 runs.

@@ -274,31 +274,29 @@ TEST_P(HeldReplicas, ButOnlyUntilItsWitnessesAreBackFromABlink) {
 
 // The stale node was its last view's only member. The witness is enrolled only at its next heartbeat.
 TEST_P(HeldReplicas, ARepairWaitsForAWitnessThatIsRunning) {
-  for (int start = 0; start < 10; ++start) {
-    Begin({.nodes = 2, .metas = 1, .shards = 1});
-    Put("k");
-    version = Latest("k").version;
-    Program& witness = sim->nodes()[0];
-    sleeper = &sim->nodes()[1];
-    const auto stop = [&](Program& node) {
-      sim->StopToRestart(node);
-      Until([&] { return node.paused(); });
-    };
-    stop(witness);
-    sim->RunFor(8s);
-    stop(*sleeper);
-    sim->Resume(witness);
-    ASSERT_TRUE(Remove("k").yes);
-    sim->RunFor(2s);
-    sim->Kill(sim->metas()[0]);
-    sim->ReplaceLedger({});
-    sim->Start(sim->metas()[0]);
-    sim->RunFor(start * 100ms);
-    sim->Resume(*sleeper);
-    ExpectNotServed(version);
-    TearDown();
-    sim.reset();
-  }
+  Begin({.nodes = 2, .metas = 1, .shards = 1});
+  Put("k");
+  version = Latest("k").version;
+  const uint64_t pool = sim->Map().pool_id();
+  Program& witness = sim->nodes()[0];
+  sleeper = &sim->nodes()[1];
+  sim->StopToRestart(witness);
+  sim->RunFor(8s);
+  sim->StopToRestart(*sleeper);
+  Until([&] { return sleeper->paused(); });
+  sim->Resume(witness);
+  ASSERT_TRUE(Remove("k").yes);
+  sim->RunFor(2s);
+  sim->Kill(sim->metas()[0]);
+  sim->ReplaceLedger({});
+  sim->Start(sim->metas()[0]);
+  sim->Resume(*sleeper);
+  sim->RunFor(3800ms);
+  sim->Pause(witness);
+  Until([&] { return sim->Map().pool_id() == pool; });
+  sim->RunFor(900ms);
+  sim->Resume(witness);
+  ExpectNotServed(version);
 }
 
 // A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
