@@ -8,7 +8,7 @@
 
 | Seeds | Cause | Fix, and its story |
 | --- | --- | --- |
-| 1966, 4006655, 13005733, 13008955, 15010534, 15015601, 15020641, 15023877 | The set grew again after a shed. A holder had returned, or a drain's copy was finished when its source seemed to stay. The next absence or drain was then repaired | Only a put makes the set larger. `ForAHolderThatWasReplacedAndComesAndGoesAgain` |
+| 1966, 4006655, 13005733, 13008955, 15010534, 15015601, 15020641, 15023877 | The set grew again after a shed. A holder had returned, or a drain's copy was finished when its source seemed to stay. The next absence or drain was then repaired | Open: the fix was undone, as below |
 | 13005098, 14001462 | A put replaced a dead holder, and the newcomer shed while the dead one still had its place | A put that completes makes its holders the set. `ForTheEvictionOfAReplicaThatAPutWroteInPlaceOfALostOne` |
 | 23002814 | A restart took the set from the disk, as it was before the shed | Kept memory has the sets that have shrunk. `AfterARestartOfANodeThatHasTheOtherReplicaOnItsDisk` |
 | 13001185 | A copy that was committed twice kept its failed mark | Being held always clears it. No story: four tries did not reach it |
@@ -22,7 +22,17 @@ The three stories failed on all their seeds before. With growth forbidden for ju
 **A bug in the second fix.** At first the holders became the set before they had confirmed. One that had just restarted was then named by its new run, so its loss passed for an eviction.
 One of 4,000 hard seeds found that, and `OutlastAWriterThatAsksWhileTheRestartedHolderIsListed` failed on all its seeds before it was mended.
 
-**The price.** A holder that returns after another has shed is surplus, so its loss is not made good. Kept memory takes a byte more for each replica on a disk, and 8 for each member of a set that has shrunk.
+**The price.** Kept memory takes a byte more for each replica on a disk, and 8 for each member of a set that has shrunk.
+
+## A fix that was undone
+
+For the first row, only a put could make a set larger. A tester, a model, showed two ways in which a set shrinks with no eviction, and that rule made both last.
+
+- A disk has the set as it was saved. After a cancelled drain and a graceful restart, the drained node was taken to have evicted its replicas.
+- A node reports only the last 1,024 replicas of a held drive. A new owner took the others for evicted.
+
+Each time, a later drain left 1,983 of 4,000 objects with one replica. That is worse than a needless copy, so a holder can rejoin again, and both scripts show no harm. The sets still shrink for a while, and no story has those two cases.
+`ButThereStillIsOneForAHolderThatWasReplacedAndComesAndGoesAgain` shows the needless repair.
 
 ## Still open
 

@@ -17,3 +17,9 @@
 The wait stays if most nodes have restarted too, or one knows of a later revision. Nobody who is left can then say what the quota is. The story's odd seeds show that.
 
 **The price.** A raise that only the dead server and silent nodes knew of is now undone after 11 s, and not after 10 minutes.
+
+## What a tester of the fix found
+
+A model had one server sleep through a raise of a quota, and the nodes restart with kept memory. They vouched for the old quota, which evicted 365 of 400 objects. Kept memory has a run's start, but not the revision that it knew.
+A server that has slept now takes no node's word. Demanding a revision above 0 was not enough, and demanding an unbroken stream ends the rule, since nodes hang up after any wipe.
+By reading, a server that was cut off and not paused can still be misled. No story has either case, only the tester's script.

@@ -485,12 +485,6 @@ BUGS = [
         "",
     ),
     Bug(
-        "a needless repair: a holder that returns makes the set larger",
-        "src/meta/placement/replica_sets.cc",
-        "std::max<size_t>(before.size(), 1)",
-        "entry.origin.replicas",
-    ),
-    Bug(
         "a false miss: a node that only another server heard counts as long silent",
         "src/meta/ownership/tenure.cc",
         "node.was_long_unheard &&",

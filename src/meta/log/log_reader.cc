@@ -9,6 +9,8 @@
 
 namespace rangewell::meta {
 
+namespace {
+
 void ReturnAddressesToViews(wire::LogHead& head) {
   for (const wire::View& apart : head.addresses_of_views()) {
     for (wire::View& view : *head.mutable_views()) {
@@ -17,6 +19,8 @@ void ReturnAddressesToViews(wire::LogHead& head) {
   }
   head.clear_addresses_of_views();
 }
+
+}  // namespace
 
 std::set<uint64_t> ListsOf(const wire::LogHead& head) {
   std::set<uint64_t> lists{head.drives()};

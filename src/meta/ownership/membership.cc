@@ -241,6 +241,8 @@ bool Membership::MaySettle(const wire::PoolMap& next) const {
 
 // A server that is gone told its nodes of any later revision. One that has started since cannot have heard.
 bool Membership::NodesVouchForQuotas(const wire::PoolMap& restored) const {
+  // Nodes may have restarted unseen, with kept memory, which has their start but no revision.
+  if (woke_at_ > quotas_known_at_) return false;
   size_t running_then = 0;
   size_t witnesses = 0;
   for (const NodeInfo& node : roster_.nodes()) {

@@ -24,8 +24,7 @@ void ReplicaSets::Update(Entry& entry) {
   const auto evicted = [&](Incarnation member) { return HasEvicted(entry, member); };
   members.erase(std::ranges::remove_if(members, evicted).begin(), members.end());
   for (const Copy& copy : entry.copies) {
-    if (copy.state == Copy::kHeld && catalog_.attached(copy.node))
-      Admit(entry, roster_[copy.node], std::max<size_t>(before.size(), 1));
+    if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
   }
 
   if (std::exchange(entry.holders_out_of_date, false) || members != before) TellHolders(entry, before);
@@ -100,7 +99,7 @@ bool ReplicaSets::MayBeBackSoon(Incarnation member) const {
 }
 
 // A holder that is no member has finished a repair, or has come back after it was replaced.
-void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder, size_t places) const {
+void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   ReplicaSet& members = entry.replica_set;
   const auto sound = [&](Incarnation member) { return IsSound(entry, member); };
   const auto in_domain_of = [&](const NodeInfo& node) {
@@ -121,7 +120,7 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder, size_t places) con
   };
   if (const auto place = std::ranges::find_if_not(members, needed); place != members.end()) {
     *place = holder.incarnation();
-  } else if (members.size() < places) {
+  } else if (members.size() < entry.origin.replicas) {
     members.push_back(holder.incarnation());
   }
 }

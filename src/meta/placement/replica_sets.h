@@ -5,9 +5,6 @@
 // merely because a replica is missing. A member that lacks its replica has evicted it, and leaves the set, if
 // it is still the same incarnation and reports no failure. Any other stays until a repair takes its place.
 //
-// Only a put makes the set larger. Any other holder can at most take a member's place, since a set that grew
-// would later have the replica that was evicted made again.
-//
 // The holders keep the set, and show it to the next owner in their inventories. A holder that it does not
 // name has a *surplus* copy, which does not count against a quota. So a member ceases to count before another
 // holder takes its place.
@@ -47,7 +44,7 @@ class ReplicaSets {
   bool HasEvicted(const Entry& entry, Incarnation member) const;
   bool IsSound(const Entry& entry, Incarnation member) const;
   bool MayBeBackSoon(Incarnation member) const;
-  void Admit(Entry& entry, const NodeInfo& holder, size_t places) const;
+  void Admit(Entry& entry, const NodeInfo& holder) const;
   void TellHolders(Entry& entry, const ReplicaSet& before);
 
   Catalog& catalog_;
