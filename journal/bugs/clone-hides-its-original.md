@@ -18,4 +18,4 @@ No fix was attempted, for lack of time. Give a drive a new id when two live node
 
 ## The test
 
-No test yet.
+The story `OneThatIsLeftOutIsStillNotAwaitedBesideItsClone` asserts the wrong behaviour on all four seeds, and fails on each without the trigger.

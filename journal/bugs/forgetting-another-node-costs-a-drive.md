@@ -18,4 +18,4 @@ No fix was attempted, for lack of time. Count awaited drives among the others in
 
 ## The test
 
-No test yet.
+The story `OneThatIsLeftOutIsStillLostToAWipeAfterAnotherNodeIsForgotten` asserts the wrong behaviour on all four seeds, and fails on each without the trigger. A first version did not show the bug on the two seeds where the drive's node lost power. The reason is not known.

@@ -26,4 +26,4 @@ No fix was attempted, for lack of time. Let a label that has given a shard up ba
 
 ## The test
 
-No test yet.
+The story `ADiskThatItsNodeLeftOutMeanwhileStillUndoesAChange` asserts the wrong behaviour on all four seeds, and fails on each without the trigger. It leaves out the only drive of a node.

@@ -18,4 +18,4 @@ No fix was attempted, for lack of time. Keep a recalled tombstone's first date w
 
 ## The test
 
-No test yet.
+The story `AWipeAndThenARestoreStillEmptyOneThatMissedNoChange` asserts the wrong behaviour on all four seeds, and fails on each without the trigger.

@@ -644,6 +644,72 @@ TEST_P(Disks, PutsStillWaitForTheLedgerAfterATakeoverWhileOneIsLeftOut) {
   EXPECT_GT(Total(&Stats::tombstones), tombstones);
 }
 
+// A known issue.
+TEST_P(Disks, OneThatIsLeftOutIsStillNotAwaitedBesideItsClone) {
+  BeginWithOneCopy();
+  Program& clone = NodeOtherThan(*holder);
+  StartFromBackup(clone);
+  ExpectServed(clone);
+  sim->RunFor(kCheckpointed);
+  // Or the drives that the clone replaced would be awaited.
+  Client(0).client->ForgetAsync("absent", {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  sim->RunFor(kCheckpointed);
+  LeaveOut();
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), 0U);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+// A known issue.
+TEST_P(Disks, OneThatIsLeftOutIsStillLostToAWipeAfterAnotherNodeIsForgotten) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  backup = std::exchange(holder->media, {});
+  sim->Start(*holder);
+  sim->RunFor(kCheckpointed);
+  Program& other = NodeOtherThan(*holder);
+  sim->Kill(other);
+  other.media.clear();
+  sim->Start(other);
+  sim->RunFor(kCheckpointed);
+  sim->Kill(other, /*lose_power=*/true);
+  sim->RunFor(kCheckpointed);
+  Client(0).client->ForgetAsync(other.address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  sim->RunFor(kCheckpointed);
+  sim->ReplaceLedger({});
+  sim->RunFor(kCheckpointed);
+  StartFromBackup(*holder);
+  AwaitLease(*holder);
+  sim->RunFor(kCheckpointed);
+  EXPECT_CODE(Read("k", 0, 30s), kMiss);
+  sim.reset();
+}
+
+// A known issue.
+TEST_P(Disks, AWipeAndThenARestoreStillEmptyOneThatMissedNoChange) {
+  BeginWithOneCopy();
+  for (int i = 0; i < 75; ++i) {
+    const std::string key = "removed " + std::to_string(i);
+    Put(key), Remove(key);
+  }
+  sim->RunFor(kCheckpointed);
+  const LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(holder->Holds(version));
+  sim->Stop(*holder);
+  sim->RunFor(kCheckpointed);
+  sim->ReplaceLedger({});
+  sim->RunFor(kCheckpointed);
+  RestartMetas();
+  sim->RunFor(kCheckpointed);
+  sim->ReplaceLedger(before);
+  RestartMetas();
+  sim->RunFor(kCheckpointed);
+  sim->Start(*holder);
+  ExpectNeverServed(*holder);
+  EXPECT_FALSE(holder->Holds(version));
+}
+
 TEST_P(Disks, OneThatWasDrainedIsNotAwaited) {
   BeginWithOneCopy();
   for (int i = 0; i < puts; ++i) Remove("other " + std::to_string(i));

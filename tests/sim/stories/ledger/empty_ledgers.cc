@@ -235,6 +235,25 @@ TEST_P(EmptyLedger, ADiskWhoseNodeDidNotRunMeanwhileStillUndoesAChange) {
   sim.reset();
 }
 
+// A known issue.
+TEST_P(EmptyLedger, ADiskThatItsNodeLeftOutMeanwhileStillUndoesAChange) {
+  BeginWithADisk();
+  first().refitted = true;
+  sim->Kill(first());
+  const std::vector<Medium> left_out = std::exchange(first().media, {});
+  const LedgerService::Contents unmounted = RebootWith({});
+  sim->RunFor(20s);
+  ASSERT_TRUE(Remove("k").ok());
+  sim->RunFor(7s);
+  sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks would object.
+  sim->Kill(first());
+  first().media = left_out;
+  RebootWith(unmounted);
+  Until([&] { return first().node->store().leases().CoverAll(first().process->Now()); });
+  EXPECT_TRUE(first().node->store().Find(version));
+  sim.reset();
+}
+
 // The disk's pool may be alive elsewhere, and its nodes and clients would take a namesake for it.
 TEST_P(EmptyLedger, APoolDoesNotTakeItsIdFromADisk) {
   BeginWithADisk();
