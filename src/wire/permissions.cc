@@ -94,7 +94,12 @@ constexpr FieldLimit kOrigin[] = {Nested(PutOrigin::kStampFieldNumber)};
 constexpr FieldLimit kHot[] = {Key(NodeHeartbeat::Hot::kKeyFieldNumber),
                                Nested(NodeHeartbeat::Hot::kVersionFieldNumber)};
 constexpr FieldLimit kFigures[] = {Bytes(NamespaceFigures::kNameFieldNumber, kMaxNamespaceBytes)};
+constexpr FieldLimit kQuota[] = {Bytes(PoolMap::Settings::Quota::kNameSpaceFieldNumber, kMaxNamespaceBytes)};
+// Those that are restored after a wipe join those that were set since.
+constexpr FieldLimit kQuotas[] = {
+    Repeated(2 * kMaxQuotas, Nested(PoolMap::Settings::kQuotasFieldNumber, kQuota))};
 constexpr FieldLimit kNodeHeartbeat[] = {
+    Nested(NodeHeartbeat::kAllQuotasFieldNumber, kQuotas),
     Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kNameSpacesFieldNumber, kFigures)),
     Nested(NodeHeartbeat::kMemoryTierFieldNumber),
     Nested(NodeHeartbeat::kDiskTierFieldNumber),
