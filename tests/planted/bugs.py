@@ -1186,6 +1186,18 @@ BUGS = [
         "WitnessChanges(held->control, held->control);",
     ),
     Bug(
+        "an empty ledger: the old one is not told of the changes that were made meanwhile",
+        "src/meta/ownership/tenure.cc",
+        "if (report.changed_elsewhere()) gaps_.DoubtEarlierEpochs();",
+        "",
+    ),
+    Bug(
+        "holds: an older release serves them from a disk",
+        "src/node/restart/label_control.h",
+        "if (shard.has_hold())",
+        "if (false)",
+    ),
+    Bug(
         "an empty ledger: its pool takes a disk's id",
         "src/meta/ownership/membership.cc",
         "Identity{loop_.Random() | 1, 0, reception_.on_disks->shards}",
@@ -1260,8 +1272,8 @@ BUGS = [
     Bug(
         "disks: one that was held is served unjudged",
         "src/node/restart/disk_labels.cc",
-        "hooks_.rejoin(joined);",
-        "",
+        "hooks_.rejoin(joined);\n  log.BeginReturn();",
+        "log.BeginReturn();",
     ),
     Bug(
         "disks: the checkpoint passes one that is held",

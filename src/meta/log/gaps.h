@@ -23,12 +23,19 @@ bool AwaitsOperator(const wire::Hold& hold, const LogState& log);  // Whether or
 wire::Hold::Verdict VerdictOn(const wire::Hold& hold, const LogState& log, bool risk_accepted);
 const NodeList::Members& LatestMembersOf(const LogState& log);
 
-// Closes gaps, for one tenure.
+// Opens and closes gaps, for one tenure.
 class Gaps {
  public:
   explicit Gaps(ShardLog& log) : log_(log) {}
 
   void NoteMark(Incarnation run, const wire::Mark& mark);  // One that the log contains.
+  // Another pool has changed keys in this one's place, and no log will ever say which. Only an operator
+  // closes this gap, so it stands for the earlier ones too.
+  void DoubtEarlierEpochs() {
+    wire::LogHead& head = log_.Amend().head;
+    head.clear_gaps();
+    head.add_gaps()->set_epoch(log_.epoch());
+  }
 
  private:
   ShardLog& log_;

@@ -122,6 +122,7 @@ bool Tenure::MustHold(const NodeInfo& node, const wire::ShardReport& report) con
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   views_.NoteMark(node.id, report.mark());
   gaps_.NoteMark(node.incarnation(), report.mark());
+  if (report.changed_elsewhere()) gaps_.DoubtEarlierEpochs();
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
   if (IsOnlyFromDisk(report)) {

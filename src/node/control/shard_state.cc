@@ -23,6 +23,7 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       synced_(wire::StampOf(saved.synced())),
       last_lease_(wire::StampOf(saved.last_lease())),
       from_disk_(saved.from_disk()),
+      changed_elsewhere_(saved.changed_elsewhere()),
       mark_(saved.mark()) {
   if (saved.has_memory_synced()) memory_synced_ = wire::StampOf(saved.memory_synced());
   mark_.MergeFrom(saved.past());
@@ -39,6 +40,7 @@ kept::Shard ShardState::Save() const {
   wire::SetStamp(saved.mutable_synced(), synced_);
   wire::SetStamp(saved.mutable_last_lease(), last_lease_);
   saved.set_from_disk(from_disk_);
+  saved.set_changed_elsewhere(changed_elsewhere_);
   if (memory_synced_) wire::SetStamp(saved.mutable_memory_synced(), *memory_synced_);
   *saved.mutable_mark() = mark_;
   *saved.mutable_past() = wire::TakePastFrom(*saved.mutable_mark());
@@ -76,6 +78,7 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     if (news.reset()) Reset(news.ousted());
     report.set_kind(wire::ShardReport::ATTACHED);
     report.set_from_disk(from_disk_);
+    report.set_changed_elsewhere(changed_elsewhere_);
     if (memory_synced_) wire::SetStamp(report.mutable_memory_synced(), *memory_synced_);
     if (label_) wire::SetStamp(report.mutable_label(), *label_);
     report.set_empty(!listed_);
@@ -138,7 +141,7 @@ void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   Grant(asked);
   synced_at_ = asked;
   synced_ = last_lease_ = {epoch_, owner_clock_ns};
-  from_disk_ = false;
+  from_disk_ = changed_elsewhere_ = false;
   memory_synced_.reset();
   if (offered_) EndHold();
 }

@@ -72,6 +72,7 @@ class ShardState {
   Stamp last_lease_;        // The same, but it is never raised to a base.
   bool from_disk_ = false;  // This and the next are as in a ShardReport.
   std::optional<Stamp> memory_synced_;
+  bool changed_elsewhere_ = false;  // So is this. A lease shows that an owner has logged it.
   std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
   bool was_away_ = false;  // When its last inventory began.

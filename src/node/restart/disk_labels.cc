@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/control/allegiance.h"
+#include "node/restart/label_control.h"
 #include "node/store_disk.h"
 #include "wire/marks.h"
 
@@ -21,10 +22,9 @@ constexpr int kMostShardsWithHistories = 256;  // More would crowd replicas out 
 Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.last_lease()); }
 
 std::vector<Stamp> LastLeasesIn(const std::string& label) {
-  kept::Control control;
+  const kept::Control control = DecodeLabelControl(label);
   std::vector<Stamp> leases;
-  if (control.ParseFromString(label))
-    std::ranges::transform(control.shards(), std::back_inserter(leases), LastLeaseOf);
+  std::ranges::transform(control.shards(), std::back_inserter(leases), LastLeaseOf);
   return leases;
 }
 
@@ -102,7 +102,8 @@ void DiskLabels::EndRecovery() {
   }
   for (const auto& [log, number, control, replicas, stamps, kept] : disk_.EndRecovery()) {
     Found& found = found_.emplace_back(Found{.log = log, .replicas = replicas, .kept = kept});
-    if (!found.control.ParseFromString(control)) found.control.Clear();
+    found.control = DecodeLabelControl(control);
+    stand_ins_.Read(found.control);
     first_number_ = std::max(first_number_, number + 1);
     spdlog::info("found {} replicas on {}, which is the drive {:016x}", replicas, log->name(), log->id());
   }
@@ -142,7 +143,8 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   first_number_ = std::max(first_number_, kept.last_label() + 1);
   next_label_ = loop_.Now();
   TakeFound(kept.allegiance(), kept.shards_size());
-  std::optional<kept::Control> joined;
+  std::optional<kept::Control> joined = kept;
+  if (!stand_ins_.HandOver(*joined)) joined.reset();
   for (Found& found : taken_) {
     for (int i = 0; i < kept.shards_size(); ++i) {
       kept::Shard& label = *found.control.mutable_shards(i);
@@ -158,8 +160,8 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
 std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, int shard_count) {
   next_label_ = loop_.Now() + kHeartbeatInterval;
   TakeFound(pool, shard_count);
-  if (taken_.empty()) return std::nullopt;
   kept::Control inherited;
+  *inherited.mutable_allegiance() = pool;
   for (int i = 0; i < shard_count; ++i) {
     kept::Shard& shard = *inherited.add_shards();
     shard.set_claimed_until_ns(kLongAgo.time_since_epoch().count());
@@ -169,7 +171,7 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, i
     }
     *shard.mutable_last_lease() = shard.synced();
   }
-  return inherited;
+  return stand_ins_.HandOver(inherited) || !taken_.empty() ? std::optional(inherited) : std::nullopt;
 }
 
 void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
@@ -221,7 +223,8 @@ void DiskLabels::Watch(Drive& drive, Duration still) {
   storage::DiskLog& log = *drive.log;
   if (std::optional<storage::Scanned> late = disk_.TakeLateScan(log)) {
     drive.held = Held{.listings = std::move(late->listings), .live = std::move(late->label->live)};
-    if (!drive.held->control.ParseFromString(late->label->control)) drive.held->control.Clear();
+    drive.held->control = DecodeLabelControl(late->label->control);
+    stand_ins_.Read(drive.held->control);
   }
   if (!drive.held && drive.awaited && hooks_.in_touch()) {
     if (auto own = unvouched_.Take(log)) {
@@ -250,6 +253,7 @@ void DiskLabels::TakeBack(Drive& drive) {
   storage::DiskLog& log = *drive.log;
   kept::Control joined = hooks_.control();
   Held held = *std::exchange(drive.held, std::nullopt);
+  if (stand_ins_.HandOver(joined)) hooks_.rejoin(joined);
   if (held.listings.empty()) return log.EndReturn();
   const bool unvouched = held.live && IsUnvouched(held.control, joined.allegiance());
   if (unvouched) unvouched_.Add({&log, held.control, std::move(*held.live), held.listings});
@@ -296,6 +300,7 @@ void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
   kept::Control control = hooks_.control();
+  stand_ins_.Note(control);
   for (kept::Shard& shard : *control.mutable_shards()) {
     shard.mutable_past()->clear_recent();
     if (control.shards_size() <= kMostShardsWithHistories) continue;
@@ -308,7 +313,7 @@ void DiskLabels::Write() {
     const auto found = std::ranges::find(taken_, drive.log, &Found::log);
     const bool vouched = found != taken_.end() && !found->held;
     if (vouched || !unvouched_.Relabel(*drive.log, last_number_, control))
-      disk_.WriteLabel(*drive.log, last_number_, label.SerializeAsString());
+      disk_.WriteLabel(*drive.log, last_number_, EncodeLabelControl(label));
     const kept::Control* awaited =
         vouched ? nullptr : unvouched_.LabelAwaitedBy(control.allegiance(), *drive.log);
     drive.awaited = awaited != nullptr;

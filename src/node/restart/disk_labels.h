@@ -11,6 +11,7 @@
 
 #include "io/loop.h"
 #include "node/restart/kept.pb.h"
+#include "node/restart/stand_ins.h"
 #include "node/restart/unvouched_drives.h"
 #include "node/store.h"
 #include "storage/disk/format.h"
@@ -103,6 +104,7 @@ class DiskLabels {
   // Those of this pool. Where one's control says `from_disk`, its replicas rest on that label.
   std::vector<Found> taken_;
   UnvouchedDrives unvouched_;
+  StandIns stand_ins_;
   uint64_t first_number_ = 1;
   uint64_t last_number_ = 0;
   Time next_label_ = kNever;  // Even if nothing is saved.

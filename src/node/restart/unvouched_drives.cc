@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "node/control/allegiance.h"
+#include "node/restart/label_control.h"
+#include "node/restart/stand_ins.h"
 
 namespace rangewell::node {
 namespace {
@@ -13,19 +15,13 @@ namespace {
 // another pool may be alive, and must not repair its logs for this one's sake, so its label gives the shard
 // up.
 void WitnessChanges(kept::Control& label, const kept::Control& now) {
-  if (label.shards_size() !=
-      now.shards_size()) {  // A key that has changed may be in any of the label's shards.
-    const auto changed = [](const kept::Shard& shard) { return shard.mark().floor().epoch() > 0; };
-    if (std::ranges::any_of(now.shards(), changed))
-      std::ranges::for_each(*label.mutable_shards(), &kept::Shard::clear_last_lease);
-    return;
-  }
-  const bool same_pool = label.allegiance().pool_id() == now.allegiance().pool_id();
+  *label.mutable_stand_ins() = now.stand_ins();
+  const bool same_pool =
+      label.allegiance().pool_id() == now.allegiance().pool_id() && label.shards_size() == now.shards_size();
   for (int i = 0; i < label.shards_size(); ++i) {
     kept::Shard& shard = *label.mutable_shards(i);
-    const uint64_t changed_in = now.shards(i).mark().floor().epoch();
-    if (!same_pool && changed_in > 0) shard.clear_last_lease();
-    if (!same_pool || changed_in <= shard.last_lease().epoch()) continue;
+    if (!same_pool && HasChangedShard(now, i, label.shards_size())) shard.clear_last_lease();
+    if (!same_pool || now.shards(i).mark().floor().epoch() <= shard.last_lease().epoch()) continue;
     shard.set_epoch(now.shards(i).epoch());
     shard.set_term(now.shards(i).term());
     *shard.mutable_mark() = now.shards(i).mark();
@@ -67,7 +63,7 @@ bool UnvouchedDrives::Relabel(storage::DiskLog& log, uint64_t number, const kept
     return false;
   }
   WitnessChanges(held->control, now);
-  log.WriteLabel([&] { return storage::Label{number, held->control.SerializeAsString(), held->live}; });
+  log.WriteLabel([&] { return storage::Label{number, EncodeLabelControl(held->control), held->live}; });
   return true;
 }
 
