@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "common/contents.h"
@@ -75,12 +76,25 @@ bool KeyHistory::CameAndWentBefore(const Version& slow, const Version& other) co
   const auto went_first = [&](const bench::Replicas* replicas) {
     return FirstPublished(*replicas) < replaced && GoneBy(slow, *replicas, replaced);
   };
-  const auto made_by_another = [&](const bench::Replicas* replicas) {
-    return std::ranges::any_of(acknowledged_, [&](const Version* third) {
-      return third != &slow && ReplicasOf(*third) == std::vector{replicas};
-    });
-  };
+  const auto made_by_another = [&](const bench::Replicas* replicas) { return MadeByAnother(slow, replicas); };
   return std::ranges::all_of(candidates, went_first) && !std::ranges::all_of(candidates, made_by_another);
+}
+
+// Whether `replicas` are the only ones that another acknowledged put can have made.
+bool KeyHistory::MadeByAnother(const Version& version, const bench::Replicas* replicas) const {
+  const double published = FirstPublished(*replicas);
+  return std::ranges::any_of(acknowledged_, [&](const Version* other) {
+    return other != &version && Start(other->put) - kLogError <= published &&
+           published <= End(other->put) + kLogError && ReplicasOf(*other) == std::vector{replicas};
+  });
+}
+
+// A record without samples of that time cannot say.
+bool KeyHistory::MayHaveRelayed(double t) const {
+  auto near = record_.pool_samples |
+              std::views::filter([&](const PoolSample& sample) { return std::abs(sample.t - t) <= kLease; });
+  return near.empty() ||
+         std::ranges::any_of(near, [](const PoolSample& sample) { return sample.relaying > 0; });
 }
 
 // Whether evictions and faults account for all of `replicas`, taken as those of `version`, by the time `t`.
@@ -305,13 +319,14 @@ bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) c
     const auto killed = [&](const Replica& replica) {
       return outages_.KilledAfter(replica.node, replica.held.from) <= std::min(replica.held.to, End(call));
     };
-    const bool by_relay =
-        version.exists_after <= End(call) + kLease && std::ranges::any_of(*replicas, killed);
+    const bool by_relay = version.exists_after <= End(call) + kLease &&
+                          std::ranges::any_of(*replicas, killed) && MayHaveRelayed(End(call));
     const auto comes_back = [&](const Replica& replica) {
       return replica.recovered && replica.held.from + kLogError >= Start(call);
     };
     question.read_later = read_later && !by_relay && std::ranges::none_of(*replicas, comes_back);
-    return MayHaveLost(question) && replicas_->AccountsFor(*replicas, in_logs);
+    return MayHaveLost(question) && replicas_->AccountsFor(*replicas, in_logs) &&
+           !MadeByAnother(version, replicas);
   });
 }
 

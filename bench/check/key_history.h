@@ -47,6 +47,8 @@ class KeyHistory {
   bool HasTwinThatMayReturn(OpId read) const;
   bool MayBeRemoved(const Version& version, OpId call) const;
   bool MayBeGone(const Version& version, OpId call, bool read_later) const;
+  bool MadeByAnother(const Version& version, const bench::Replicas* replicas) const;
+  bool MayHaveRelayed(double t) const;
   bool GoneBy(const Version& version, const bench::Replicas& replicas, double t) const;
   bool MayHaveLost(const Outages::Question& question) const;
   std::vector<const bench::Replicas*> ReplicasOf(const Version& version) const;

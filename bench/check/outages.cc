@@ -52,14 +52,14 @@ Outages::Outages(const Record& record) : evicting_(record.evicting) {
     if (action == Action::kLose || action == Action::kHeal) state.lossy = fault.amount >= kSilencingLoss;
     track(state.silence, state.paused || state.suspended || state.cut || state.lossy, fault, false);
     if (action == Action::kHeal && state.sickness)
-      sicknesses_[*std::exchange(state.sickness, {})].span.to = std::max(fault.t, 0.0);
+      sicknesses_[*std::exchange(state.sickness, {})].to = std::max(fault.t, 0.0);
     if (fault.is_sickness() && !state.sickness) {
       state.sickness = sicknesses_.size();
-      sicknesses_.push_back({fault.target, {fault.t, kForever}});
+      sicknesses_.push_back({fault.t, kForever});
     }
   }
   if (const auto& confinement = record.workload.confinement)
-    sicknesses_.push_back({std::nullopt, {confinement->from, confinement->to}});
+    sicknesses_.push_back({confinement->from, confinement->to});
 }
 
 bool Outages::MayHaveLost(const Question& question) const {
@@ -111,14 +111,9 @@ bool Outages::LongSilent(uint32_t node, Interval span, double silent_since) cons
 
 std::vector<Interval> Outages::SilencesOf(uint32_t node) const {
   std::vector<Interval> silences;
-  const auto add = [&](Interval span) {
-    if (span.to - span.from >= kSilenceBeforeRepair) silences.push_back({span.from, span.to + kRejoin});
-  };
-  for (const Outage& outage : outages_) {
-    if (outage.target == Target{Role::kNode, node} && !outage.killed) add(outage.span);
-  }
-  for (const Sickness& sickness : sicknesses_) {
-    if (sickness.Of(node)) add(sickness.span);
+  for (const auto& [target, span, killed] : outages_) {
+    if (target == Target{Role::kNode, node} && !killed && span.to - span.from >= kSilenceBeforeRepair)
+      silences.push_back({span.from, span.to + kRejoin});
   }
   return silences;
 }
@@ -135,8 +130,7 @@ double Outages::HeardBy(uint32_t node, double t) const {
 
 bool Outages::AnyDuring(Interval span) const {
   return std::ranges::any_of(outages_, [&](const Outage& outage) { return outage.span.Overlaps(span); }) ||
-         std::ranges::any_of(sicknesses_,
-                             [&](const Sickness& sickness) { return sickness.span.Overlaps(span); });
+         std::ranges::any_of(sicknesses_, [&](Interval sickness) { return sickness.Overlaps(span); });
 }
 
 bool Outages::EvictingDuring(Interval span) const {

@@ -27,7 +27,7 @@ class Outages {
   double KilledAfter(uint32_t node, double t) const;
   // Whether, within `span`, the node was silent for long enough to be given up, as Question has it.
   bool LongSilent(uint32_t node, Interval span, double silent_since) const;
-  // The times at which the node was paused, cut off or sick for long enough to have its replicas rebuilt.
+  // The times at which the node was paused or cut off for long enough to have its replicas rebuilt.
   std::vector<Interval> SilencesOf(uint32_t node) const;
   // By when the owners and their standbys are sure to have heard what the node had to report at `t`.
   double HeardBy(uint32_t node, double t) const;
@@ -42,18 +42,11 @@ class Outages {
     bool killed = false;  // Otherwise silent: paused or cut off.
   };
 
-  struct Sickness {
-    std::optional<Target> target;  // None if it is every server's.
-    Interval span;
-
-    bool Of(uint32_t node) const { return !target || target == Target{Role::kNode, node}; }
-  };
-
   static bool IsLongSilence(const Outage& outage, double now, double silent_since);
 
   std::vector<Outage> outages_;
   // A sick server may be left out of a listing for a moment. It is still there, so it excuses no miss.
-  std::vector<Sickness> sicknesses_;
+  std::vector<Interval> sicknesses_;
   std::vector<Interval> evicting_;
 };
 

@@ -277,6 +277,26 @@ TEST_F(JudgeTest, ARelayMayServeAnObjectForALeaseAfterItsHoldersWereKilled) {
   EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
 }
 
+TEST_F(JudgeTest, ButNotIfThePoolSaidThatItHadNoRelay) {
+  const OpId put = LoggedPut(0), miss = Miss(3);
+  Node(1, Action::kRestart, 0), Node(2, Action::kRestart, 1), Read(4, put);
+  record_.pool_samples = {{.t = 2}, {.t = 5}, {.t = 30, .relaying = 1}};
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
+  record_.pool_samples[1].relaying = 1;
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
+}
+
+TEST_F(JudgeTest, TheEvictionOfAVersionThatAnotherPutMadeMeanwhileExcusesNoMiss) {
+  const OpId slow = Put(0);
+  record_.workload.ops[slow].deadline = record_.outcomes[slow].end = 4;
+  LoggedPut(0.5), EvictBoth(1);
+  for (const uint32_t node : {0, 1}) Log(3, ReplicaEvent::kPublished, node, 2);
+  const OpId miss = Miss(6);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
+  EvictBoth(5, 2);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
+}
+
 TEST_F(JudgeTest, TheEvictionOfOneVersionDoesNotExcuseTheLossOfTheNext) {
   LoggedPut(0), Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1), LoggedPut(2, 2);
   EXPECT_THAT(Broken(), IsEmpty());
@@ -413,6 +433,14 @@ TEST_F(JudgeTest, ASilenceExcusesARepairOnlyIfItIsLongEnough) {
   EXPECT_THAT(Broken(), IsEmpty());
   record_.workload.faults.back().t = 1.2;
   EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+}
+
+TEST_F(JudgeTest, ASlowNodeExcusesNoRepairUnlessItLosesMostPackets) {
+  LoggedPut(0), Node(1, Action::kThrottle, 1, 10), Node(1, Action::kStarve, 1, 0.05), MakeRoom(8, 2);
+  Node(1, Action::kLose, 1, 2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+  record_.workload.faults.back().amount = 80;
+  EXPECT_THAT(Broken(), IsEmpty());
 }
 
 TEST_F(JudgeTest, AReplicaThatIsHeldOnADriveHasNotBeenEvicted) {
