@@ -159,6 +159,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
+- [cancelled-change-went-on.md](bugs/cancelled-change-went-on.md): A cancelled remove, drain or quota went on, and undid later changes
 - [change-waited-for-ever-for-a-witness.md](bugs/change-waited-for-ever-for-a-witness.md): A change waited for ever for a witness
 - [clone-hides-its-original.md](bugs/clone-hides-its-original.md): A drive that was once cloned is not awaited when it is left out (open)
 - [closed-connection-ended-a-live-read.md](bugs/closed-connection-ended-a-live-read.md): A slow read lost its object when it changed connections
@@ -174,6 +175,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements (open)
+- [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)

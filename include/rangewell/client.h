@@ -92,6 +92,10 @@ class Client {
   // 11 s, a lease and its margin, if one of its holders is silent.
   Result<bool> Remove(std::string_view key, Duration timeout = std::chrono::seconds(15));
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
+  // Here and below, a request to `stop` ends the call as its timeout would, and may run `done` on the thread
+  // that asks.
+  void RemoveAsync(std::string_view key, Duration timeout, const std::stop_token& stop,
+                   Done<Result<bool>> done);
 
   // A Stat that gives false for a miss.
   Result<bool> Contains(std::string_view key, StatOptions options = {});
@@ -107,7 +111,6 @@ class Client {
   // count may be short if a server failed meanwhile, or another clear was under way.
   Result<uint64_t> Clear(ClearOptions options = {});
   void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done);
-  // A request to `stop` ends it as its timeout would, and may run `done` on the thread that asks.
   void ClearAsync(ClearOptions options, const std::stop_token& stop, Done<Result<uint64_t>> done);
 
   // Counts up to 4,096 objects as just used, without reading them. They are taken to be a chain in which each
@@ -120,8 +123,12 @@ class Client {
   // out. A drain that would leave too few failure domains for a put is refused, as kUnavailable.
   Status Drain(std::string_view node, DrainOptions options = {});
   void DrainAsync(std::string_view node, DrainOptions options, Done<Status> done);
+  void DrainAsync(std::string_view node, DrainOptions options, const std::stop_token& stop,
+                  Done<Status> done);
   Status CancelDrain(std::string_view node, Duration timeout = std::chrono::seconds(15));
   void CancelDrainAsync(std::string_view node, Duration timeout, Done<Status> done);
+  void CancelDrainAsync(std::string_view node, Duration timeout, const std::stop_token& stop,
+                        Done<Status> done);
 
   // Declares that the meta server or node at this address is dead, so that no change waits for it. If it
   // still runs beyond a partition, readers there may see removed objects. Returns false if the pool counts on
@@ -136,6 +143,8 @@ class Client {
                   Duration timeout = std::chrono::seconds(15));
   void SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
                      Done<Status> done);
+  void SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
+                     const std::stop_token& stop, Done<Status> done);
   Result<std::optional<uint64_t>> Quota(std::string_view name_space,
                                         Duration timeout = std::chrono::seconds(15));
   void QuotaAsync(std::string_view name_space, Duration timeout, Done<Result<std::optional<uint64_t>>> done);

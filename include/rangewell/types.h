@@ -194,10 +194,11 @@ struct NodeStatus {
   uint64_t bytes_written = 0;
   uint64_t read_rate = 0;  // Bytes in the last second.
   uint64_t write_rate = 0;
-  uint64_t incoming = 0;    // Replicas that are being written or copied to it.
-  uint64_t stranded = 0;    // Replicas that its drain has nowhere to put.
-  bool reached = true;      // False if a meta server that hears it has not got through to its address.
-  bool restarting = false;  // It is not up, but has lately said that it will be back with its replicas.
+  uint64_t incoming = 0;     // Replicas that are being written or copied to it.
+  uint64_t stranded = 0;     // Replicas that its drain has nowhere to put.
+  bool reached = true;       // False if a meta server that hears it has not got through to its address.
+  bool restarting = false;   // It is not up, but has lately said that it will be back with its replicas.
+  uint32_t held_shards = 0;  // Those in which it has objects that the pool cannot vouch for.
   // What it kept through its last restart,
   uint64_t kept_replicas = 0;
   uint64_t kept_bytes = 0;
@@ -209,8 +210,6 @@ struct NodeStatus {
   uint64_t incarnation = 0;  // New for every run of the node.
   int64_t clock_ns = 0;      // The node's own, when it reported.
   uint64_t drain_order = 0;  // The last order to drain, or to cancel a drain, that it obeyed.
-
-  uint32_t held_shards = 0;  // Those in which it has objects that the pool cannot vouch for.
 };
 
 struct MetaStatus {

@@ -10,4 +10,4 @@ My first guess was that the two sentences agreed, since a clear has no buffers.
 **The fix.** The call is ended as by its timeout before the exception leaves, and an ended call uses no further stamp. Waiting for it, as for a call with buffers, could hold Ctrl-C up for ten minutes.
 The stop token is in an overload of `ClearAsync`, and not in `ClearOptions`, so that compiled programs keep working.
 
-**The tests.** Both in `tests/cluster/api/test_abandoned_clears.py` failed before.
+**The tests.** The first two in `tests/cluster/api/test_abandoned_changes.py` failed before.

@@ -100,6 +100,13 @@ bool Call::done() const {
 
 void Call::Wait() {
   birthplace_.RaiseIfForked();
+  while (interruptible_ && !done()) {
+    WithoutGil([&box = *mailbox_] {
+      std::unique_lock lock(box.mutex_);
+      box.changed_.wait_for(lock, std::chrono::milliseconds(50), [&] { return box.outcome_ != nullptr; });
+    });
+    if (PyErr_CheckSignals() != 0) throw nb::python_error();
+  }
   mailbox_->AwaitEnd();
 }
 

@@ -9,7 +9,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <stop_token>
 #include <vector>
 
 #include "interpreter.h"
@@ -81,11 +80,8 @@ class Call {
   void set_refused() { refused_ = true; }
   bool refused() const { return refused_; }
 
-  // For a clear, which must not go on without its caller.
-  std::stop_token MakeStoppable() { return (stop_ = std::stop_source()).get_token(); }
-  void Stop() {
-    if (!birthplace_.forked()) stop_.request_stop();
-  }
+  // Wait() then raises for Ctrl-C.
+  void set_interruptible() { interruptible_ = true; }
 
   bool done() const;
   void Wait();
@@ -101,7 +97,7 @@ class Call {
   Loans loans_;
   nb::object result_;
   bool refused_ = false;
-  std::stop_source stop_{std::nostopstate};
+  bool interruptible_ = false;
   std::shared_ptr<Mailbox> mailbox_;
 };
 

@@ -212,28 +212,12 @@ class Connection {
     return JsonText(*status);
   }
 
-  void Drain(const std::string& node, nb::handle timeout, bool cancel) {
-    const Duration limit = ToTimeout(timeout);
-    const auto status = Await<Status>([&](auto done) {
-      cancel ? Open()->CancelDrainAsync(node, limit, done) : Open()->DrainAsync(node, {limit}, done);
-    });
-    if (!status.ok()) Raise(status);
-  }
-
   nb::object Quota(const std::string& name_space, nb::handle timeout) {
     const Duration limit = ToTimeout(timeout);
     const auto quota = Await<Result<std::optional<uint64_t>>>(
         [&](auto done) { Open()->QuotaAsync(name_space, limit, done); });
     if (!quota.ok()) Raise(quota.status());
     return *quota ? nb::cast(**quota) : nb::none();
-  }
-
-  void SetQuota(const std::string& name_space, nb::handle size, nb::handle timeout) {
-    const std::optional<uint64_t> bytes = ToQuota(size);
-    const Duration limit = ToTimeout(timeout);
-    const auto status =
-        Await<Status>([&](auto done) { Open()->SetQuotaAsync(name_space, bytes, limit, done); });
-    if (!status.ok()) Raise(status);
   }
 
   std::string CountersJson() { return JsonText(Open()->counters()); }
@@ -253,7 +237,7 @@ class Connection {
 // another thread may close the connection or end the scope, so each method looks at them only after that.
 class Caller {
  public:
-  explicit Caller(const Scope& scope) : connection_(scope.connection()), borrowers_(scope.borrowers()) {}
+  explicit Caller(const Scope& scope) : connection_(scope.connection()), calls_(scope.calls()) {}
 
   std::unique_ptr<Call> Put(nb::handle key, nb::handle data, nb::handle replicas, nb::handle attributes,
                             nb::handle ttl, bool progress, nb::handle timeout, bool large) {
@@ -348,12 +332,11 @@ class Caller {
   }
 
   std::unique_ptr<Call> Remove(nb::handle key, nb::handle timeout) {
-    auto call = std::make_unique<Call>();
     const std::string name = ToKey(key);
     const Duration limit = ToTimeout(timeout);
-    const std::shared_ptr<Client>& client = Open();
-    client->RemoveAsync(name, limit, DeliverTo<Result<bool>>(call->Start()));
-    return call;
+    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
+      client.RemoveAsync(name, limit, stop, DeliverTo<Result<bool>>(mailbox));
+    });
   }
 
   std::unique_ptr<Call> List(nb::handle prefix, nb::handle cursor, nb::handle timeout) {
@@ -365,24 +348,56 @@ class Caller {
   }
 
   std::unique_ptr<Call> Clear(nb::handle timeout) {
-    auto call = std::make_unique<Call>();
     const Duration limit = ToTimeout(timeout);
-    const std::shared_ptr<Client>& client = Open();
-    const std::shared_ptr<Mailbox> mailbox = call->Start();
-    client->ClearAsync(
-        {limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }},
-        call->MakeStoppable(), DeliverTo<Result<uint64_t>>(mailbox));
-    return call;
+    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
+      client.ClearAsync(
+          {limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }}, stop,
+          DeliverTo<Result<uint64_t>>(mailbox));
+    });
+  }
+
+  std::unique_ptr<Call> Drain(const std::string& node, nb::handle timeout, bool cancel) {
+    const Duration limit = ToTimeout(timeout);
+    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
+      if (cancel) return client.CancelDrainAsync(node, limit, stop, DeliverTo<Status>(mailbox));
+      client.DrainAsync(node, {limit}, stop, DeliverTo<Status>(mailbox));
+    });
+  }
+
+  std::unique_ptr<Call> SetQuota(const std::string& name_space, nb::handle size, nb::handle timeout) {
+    const std::optional<uint64_t> bytes = ToQuota(size);
+    const Duration limit = ToTimeout(timeout);
+    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
+      client.SetQuotaAsync(name_space, bytes, limit, stop, DeliverTo<Status>(mailbox));
+    });
   }
 
  private:
+  // A change that went on without its caller could undo a later one, so it stops when the scope ends.
+  template <typename Issue>
+  std::unique_ptr<Call> Change(Issue issue) {
+    const std::shared_ptr<Client>& client = Open();
+    std::optional<std::stop_source>& changes = Calls()->changes;
+    if (!changes) changes.emplace();
+    auto call = std::make_unique<Call>();
+    call->set_result(nb::none());
+    call->set_interruptible();
+    issue(*client, changes->get_token(), call->Start());
+    return call;
+  }
+
+  std::shared_ptr<Scope::Calls> Calls() const {
+    if (calls_.expired()) Raise({Code::kTimeout, "the call was given up before it could start"});
+    return calls_.lock();
+  }
+
   // The library plans a call on the caller's thread, which for a large one must not hold up Python.
   template <typename Issue>
   void Launch(Call& call, const Pace& pace, Issue issue) {
     std::shared_ptr<Client> client = Open();
-    if (borrowers_.expired()) Raise({Code::kTimeout, "the call was given up before it could start"});
+    auto& borrowers = Calls()->borrowers;
     const std::shared_ptr<Mailbox> mailbox = call.Start();
-    if (!call.loans().empty()) borrowers_.lock()->push_back(call.mailbox());
+    if (!call.loans().empty()) borrowers.push_back(call.mailbox());
     if (!pace.large()) return issue(*client, mailbox);
     WithoutGil([&] {
       issue(*client, mailbox);
@@ -393,7 +408,7 @@ class Caller {
   const std::shared_ptr<Client>& Open() const { return nb::cast<const Connection&>(connection_).Open(); }
 
   const nb::object connection_;
-  const std::weak_ptr<Scope::Borrowers> borrowers_;
+  const std::weak_ptr<Scope::Calls> calls_;
 };
 
 // A library thread may be the last to hold a Bell, so Python's object only refers to it.
@@ -427,7 +442,6 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def_prop_ro("refused", &Call::refused)
       .def_prop_ro("done", &Call::done)
       .def("wait", &Call::Wait)
-      .def("stop", &Call::Stop)
       .def("wait_for_news", &Call::WaitForNews)
       .def("ring_on_news",
            [](Call& self, BellHandle& handle, uint64_t ticket) { self.RingOnNews(handle.bell, ticket); })
@@ -443,8 +457,6 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("close", &Connection::Close)
       .def("touch", &Connection::Touch, any)
       .def("quota", &Connection::Quota, nb::arg(), any)
-      .def("set_quota", &Connection::SetQuota, nb::arg(), any, any)
-      .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)
       .def("counters_json", &Connection::CountersJson);
 
@@ -462,6 +474,8 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("view", &Caller::OpenView, any, any, any, flag, flag, any, flag)
       .def("list_keys", &Caller::List, any, any, any)
       .def("clear", &Caller::Clear, any)
+      .def("set_quota", &Caller::SetQuota, nb::arg(), any, any)
+      .def("drain", &Caller::Drain, nb::arg(), any, flag)
       .def("remove", &Caller::Remove, any, any);
 }
 

@@ -70,7 +70,8 @@ class AsyncPool:
 
     Cancelling a call that uses the caller's buffers takes effect only when the call has ended, so that they
     are safe to reuse. Ctrl-C waits for that too, and blocks the event loop meanwhile. To bound a wait, give
-    the call a `timeout`. `on_progress` runs on the event loop.
+    the call a `timeout`. Any other change ends at once when it is cancelled, as if it had timed out.
+    `on_progress` runs on the event loop.
     """
 
     def __init__(self, pool: Pool) -> None:
@@ -96,6 +97,9 @@ class AsyncPool:
     remove = _awaitable(_operations.remove)
     contains = _awaitable(_operations.contains)
     clear = _awaitable(_operations.clear)
+    drain = _awaitable(_operations.drain)
+    cancel_drain = _awaitable(_operations.cancel_drain)
+    set_quota = _awaitable(_operations.set_quota)
     _list_keys = _awaitable(_operations.list_keys)
 
     def __contains__(self, key: Key) -> bool:
@@ -114,17 +118,8 @@ class AsyncPool:
     def touch(self, chain: Iterable[Key]) -> None:
         self._pool.touch(chain)
 
-    async def drain(self, node: str, timeout: float = 3600.0) -> None:
-        await _on_own_thread(self._pool.drain, node, timeout)
-
-    async def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
-        await _on_own_thread(self._pool.cancel_drain, node, timeout)
-
     async def quota(self, namespace: str, *, timeout: float = 15.0) -> int | None:
         return await _on_own_thread(lambda: self._pool.quota(namespace, timeout=timeout))
-
-    async def set_quota(self, namespace: str, size: int | None, *, timeout: float = 15.0) -> None:
-        await _on_own_thread(lambda: self._pool.set_quota(namespace, size, timeout=timeout))
 
     async def status(self, timeout: float = 2.0) -> dict[str, Any]:
         return await _on_own_thread(self._pool.status, timeout)

@@ -78,6 +78,12 @@ def _start_large(
     return start.call
 
 
+def checked_namespace(namespace: object) -> str:
+    if not isinstance(namespace, str):
+        raise ValueError(f"a namespace is a str, not {type(namespace).__name__}")
+    return namespace
+
+
 def _for_one_object(on_progress: Callable[[int], object] | None) -> Callable[[int, int], object] | None:
     return None if on_progress is None else lambda _index, count: on_progress(count)
 
@@ -409,8 +415,35 @@ def clear(
     """
     call = client.clear(timeout)
     # Python looks for Ctrl-C whenever there is progress to report.
-    try:
-        yield Wait(call, on_progress=_for_one_object(on_progress or (lambda _count: None)))
-    finally:
-        call.stop()
+    yield Wait(call, on_progress=_for_one_object(on_progress or (lambda _count: None)))
     return call.result()
+
+
+def drain(client: _native.Caller, node: str, timeout: float = 3600.0) -> Operation[None]:
+    """Moves every replica off the node at that address, so that it can be stopped with no loss.
+
+    The node takes nothing new until it restarts or `cancel_drain` is called, even after a `Timeout`.
+    `status` shows the progress. Raises `Unavailable` if the replicas have nowhere to go.
+    """
+    call = client.drain(node, timeout, False)
+    yield Wait(call)
+    call.result()
+
+
+def cancel_drain(client: _native.Caller, node: str, timeout: float = 15.0) -> Operation[None]:
+    """Puts a draining or drained node back in service."""
+    call = client.drain(node, timeout, True)
+    yield Wait(call)
+    call.result()
+
+
+def set_quota(
+    client: _native.Caller, namespace: str, size: int | None, *, timeout: float = 15.0
+) -> Operation[None]:
+    """Limits the bytes of memory that all the namespace's replicas take. None takes the limit away.
+
+    Past it, the namespace's least recently used objects are evicted. It needs an admin's token.
+    """
+    call = client.set_quota(checked_namespace(namespace), size, timeout)
+    yield Wait(call)
+    call.result()

@@ -55,12 +55,6 @@ def _local_pool_address() -> str:
     )
 
 
-def _checked_namespace(namespace: object) -> str:
-    if not isinstance(namespace, str):
-        raise ValueError(f"a namespace is a str, not {type(namespace).__name__}")
-    return namespace
-
-
 def _run(operation: Operation[T]) -> T:
     try:
         while True:
@@ -94,8 +88,8 @@ class Pool:
     """A connection to a pool, for any number of threads but not across a fork.
 
     Calls release the GIL while they wait, and end within `timeout` seconds. Once one has returned or
-    raised, its buffers are not touched again, so even Ctrl-C waits for the call to end. `on_progress` runs on
-    the calling thread.
+    raised, its buffers are not touched again, so even Ctrl-C waits for a put or a read to end. It ends any
+    other change as a timeout would. `on_progress` runs on the calling thread.
     """
 
     def __init__(self, connection: _native.Connection) -> None:
@@ -122,6 +116,9 @@ class Pool:
     remove = _blocking(_operations.remove)
     contains = _blocking(_operations.contains)
     clear = _blocking(_operations.clear)
+    drain = _blocking(_operations.drain)
+    cancel_drain = _blocking(_operations.cancel_drain)
+    set_quota = _blocking(_operations.set_quota)
     _list_keys = _blocking(_operations.list_keys)
 
     def __contains__(self, key: Key) -> bool:
@@ -152,28 +149,9 @@ class Pool:
         """
         self._connection.touch(chain)
 
-    def drain(self, node: str, timeout: float = 3600.0) -> None:
-        """Moves every replica off the node at that address, so that it can be stopped with no loss.
-
-        The node takes nothing new until it restarts or `cancel_drain` is called, even after a `Timeout`.
-        `status` shows the progress. Raises `Unavailable` if the replicas have nowhere to go.
-        """
-        self._connection.drain(node, timeout, False)
-
-    def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
-        """Puts a draining or drained node back in service."""
-        self._connection.drain(node, timeout, True)
-
     def quota(self, namespace: str, *, timeout: float = 15.0) -> int | None:
         """The namespace's quota in bytes, if it has one."""
-        return self._connection.quota(_checked_namespace(namespace), timeout)
-
-    def set_quota(self, namespace: str, size: int | None, *, timeout: float = 15.0) -> None:
-        """Limits the bytes of memory that all the namespace's replicas take. None takes the limit away.
-
-        Past it, the namespace's least recently used objects are evicted. It needs an admin's token.
-        """
-        self._connection.set_quota(_checked_namespace(namespace), size, timeout)
+        return self._connection.quota(_operations.checked_namespace(namespace), timeout)
 
     def status(self, timeout: float = 2.0) -> dict[str, Any]:
         """The pool's servers, tiers and namespaces, as `rangewell status --json` prints them."""

@@ -325,8 +325,13 @@ Result<bool> Client::Remove(std::string_view key, Duration timeout) {
 }
 
 void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
+  RemoveAsync(key, timeout, {}, std::move(done));
+}
+
+void Client::RemoveAsync(std::string_view key, Duration timeout, const std::stop_token& stop,
+                         Done<Result<bool>> done) {
   if (impl_->Refuses(done)) return;
-  impl_->engine.RemoveAsync(key, timeout, std::move(done));
+  impl_->engine.RemoveAsync(key, timeout, std::move(done), stop);
 }
 
 Result<bool> Client::Contains(std::string_view key, StatOptions options) {
@@ -366,8 +371,13 @@ Status Client::Drain(std::string_view node, DrainOptions options) {
 }
 
 void Client::DrainAsync(std::string_view node, DrainOptions options, Done<Status> done) {
+  DrainAsync(node, std::move(options), {}, std::move(done));
+}
+
+void Client::DrainAsync(std::string_view node, DrainOptions options, const std::stop_token& stop,
+                        Done<Status> done) {
   if (impl_->Refuses(done)) return;
-  impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), std::move(done));
+  impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), std::move(done), stop);
 }
 
 Result<bool> Client::Forget(std::string_view address, ForgetOptions options) {
@@ -382,8 +392,13 @@ Status Client::CancelDrain(std::string_view node, Duration timeout) {
 }
 
 void Client::CancelDrainAsync(std::string_view node, Duration timeout, Done<Status> done) {
+  CancelDrainAsync(node, timeout, {}, std::move(done));
+}
+
+void Client::CancelDrainAsync(std::string_view node, Duration timeout, const std::stop_token& stop,
+                              Done<Status> done) {
   if (impl_->Refuses(done)) return;
-  impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, std::move(done));
+  impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, std::move(done), stop);
 }
 
 Status Client::SetQuota(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout) {
@@ -392,8 +407,13 @@ Status Client::SetQuota(std::string_view name_space, std::optional<uint64_t> byt
 
 void Client::SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
                            Done<Status> done) {
+  SetQuotaAsync(name_space, bytes, timeout, {}, std::move(done));
+}
+
+void Client::SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
+                           const std::stop_token& stop, Done<Status> done) {
   if (impl_->Refuses(done)) return;
-  impl_->engine.SetQuotaAsync(name_space, bytes, timeout, std::move(done));
+  impl_->engine.SetQuotaAsync(name_space, bytes, timeout, std::move(done), stop);
 }
 
 Result<std::optional<uint64_t>> Client::Quota(std::string_view name_space, Duration timeout) {

@@ -36,6 +36,19 @@ void Launch(Context& context, const CallPtr<T>& call, IoThread& io_thread, Make 
   io_thread.Launch(make(), call);
 }
 
+// The same for a change, whose call `stop` ends. `make` is given that call.
+template <typename T, typename Make>
+void LaunchChange(Context& context, Time deadline, Status timed_out, const std::stop_token& stop,
+                  Engine::Done<T> done, Make make) {
+  const auto on_stop = std::make_shared<std::optional<std::stop_callback<io::Callback>>>();
+  const auto call = NewCall<T>(deadline, std::move(timed_out),
+                               [on_stop, done = std::move(done)](T answer) { done(std::move(answer)); });
+  Launch(context, call, *context.io_threads.front(), [&] { return make(call); });
+  on_stop->emplace(stop, [begun = std::weak_ptr(call)] {
+    if (const auto running = begun.lock()) running->Revoke();
+  });
+}
+
 void CountRead(Tallies& tallies, const Status& status) {
   tallies.Add(&Counters::reads);
   if (status.code() == Code::kMiss) tallies.Add(&Counters::misses);
@@ -234,12 +247,14 @@ void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
   });
 }
 
-void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
+void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done,
+                         const std::stop_token& stop) {
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
-  const auto call = NewCall<Result<bool>>(Now() + Bounded(timeout), ChangeTimedOut(), std::move(done));
-  Launch(*context_, call, *context_->io_threads.front(),
-         [&] { return std::make_unique<RemoveOperation>(*context_, std::move(*qualified), call); });
+  LaunchChange(*context_, Now() + Bounded(timeout), ChangeTimedOut(), stop, std::move(done),
+               [&](const auto& call) {
+                 return std::make_unique<RemoveOperation>(*context_, std::move(*qualified), call);
+               });
 }
 
 void Engine::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) {
@@ -253,16 +268,11 @@ void Engine::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) 
 }
 
 void Engine::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done, const std::stop_token& stop) {
-  const auto on_stop = std::make_shared<std::optional<std::stop_callback<io::Callback>>>();
-  const auto call = NewCall<Result<uint64_t>>(
-      Now() + Bounded(options.timeout), ClearOperation::TimedOut(),
-      [on_stop, done = std::move(done)](Result<uint64_t> count) { done(std::move(count)); });
-  call->Guard(options.on_progress);
-  Launch(*context_, call, *context_->io_threads.front(),
-         [&] { return std::make_unique<ClearOperation>(*context_, name_space_, std::move(options), call); });
-  on_stop->emplace(stop, [begun = std::weak_ptr(call)] {
-    if (const auto running = begun.lock()) running->Revoke();
-  });
+  LaunchChange(*context_, Now() + Bounded(options.timeout), ClearOperation::TimedOut(), stop, std::move(done),
+               [&](const auto& call) {
+                 call->Guard(options.on_progress);
+                 return std::make_unique<ClearOperation>(*context_, name_space_, std::move(options), call);
+               });
 }
 
 Status Engine::Touch(const std::vector<std::string>& chain) {
@@ -279,16 +289,17 @@ Status Engine::Touch(const std::vector<std::string>& chain) {
   return {};
 }
 
-void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done) {
+void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done,
+                        const std::stop_token& stop) {
   const Result<HostAndPort> address = ParseAddress(node);
   if (!address.ok()) return Reject(address.status(), std::move(done));
-  const auto call = NewCall<Status>(
-      Now() + Bounded(options.timeout),
-      {Code::kTimeout, fmt::format("{} has not confirmed the order. Ask again", node)}, std::move(done));
-  call->Guard(options.on_progress);
-  Launch(*context_, call, *context_->io_threads.front(), [&] {
-    return std::make_unique<DrainOperation>(*context_, address->ToString(), cancel, std::move(options), call);
-  });
+  Status timed_out(Code::kTimeout, fmt::format("{} has not confirmed the order. Ask again", node));
+  LaunchChange(*context_, Now() + Bounded(options.timeout), std::move(timed_out), stop, std::move(done),
+               [&](const auto& call) {
+                 call->Guard(options.on_progress);
+                 return std::make_unique<DrainOperation>(*context_, address->ToString(), cancel,
+                                                         std::move(options), call);
+               });
 }
 
 void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done) {
@@ -305,26 +316,28 @@ void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<R
 }
 
 void Engine::CallAboutQuota(std::string_view name_space, bool set, std::optional<uint64_t> bytes,
-                            Duration timeout, Done<Result<std::optional<uint64_t>>> done) {
+                            Duration timeout, Done<Result<std::optional<uint64_t>>> done,
+                            const std::stop_token& stop) {
   if (const Status valid = CheckQuota(name_space, bytes); !valid.ok()) return Reject(valid, std::move(done));
   wire::QuotaCall wanted;
   wanted.set_name_space(std::string(name_space));
   wanted.set_set(set);
   wanted.set_bytes(bytes.value_or(0));
   const auto quota = std::make_shared<uint64_t>();
-  const auto call = NewCall<Result<bool>>(Now() + Bounded(timeout), ChangeTimedOut(),
-                                          [quota, done = std::move(done)](const Result<bool>& outcome) {
-                                            if (!outcome.ok()) return done(outcome.status());
-                                            done(*quota != 0 ? std::optional(*quota) : std::nullopt);
-                                          });
-  Launch(*context_, call, *context_->io_threads.front(),
-         [&] { return std::make_unique<QuotaOperation>(*context_, wanted, quota, call); });
+  Done<Result<bool>> tell = [quota, done = std::move(done)](const Result<bool>& outcome) {
+    if (!outcome.ok()) return done(outcome.status());
+    done(*quota != 0 ? std::optional(*quota) : std::nullopt);
+  };
+  LaunchChange(
+      *context_, Now() + Bounded(timeout), ChangeTimedOut(), stop, std::move(tell),
+      [&](const auto& call) { return std::make_unique<QuotaOperation>(*context_, wanted, quota, call); });
 }
 
 void Engine::SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
-                           Done<Status> done) {
-  CallAboutQuota(name_space, /*set=*/true, bytes, timeout,
-                 [done = std::move(done)](const auto& quota) { done(quota.status()); });
+                           Done<Status> done, const std::stop_token& stop) {
+  CallAboutQuota(
+      name_space, /*set=*/true, bytes, timeout,
+      [done = std::move(done)](const auto& quota) { done(quota.status()); }, stop);
 }
 
 void Engine::QuotaAsync(std::string_view name_space, Duration timeout,

@@ -42,21 +42,23 @@ class Engine {
   Status TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status>& done);
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);
-  void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
+  void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done,
+                   const std::stop_token& stop = {});
   void ListAsync(const ListOptions& options, Done<Result<ListPage>> done);
   void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done, const std::stop_token& stop = {});
   Status Touch(const std::vector<std::string>& chain);
   void ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done);
-  void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done);
+  void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done,
+                  const std::stop_token& stop = {});
   void SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
-                     Done<Status> done);
+                     Done<Status> done, const std::stop_token& stop = {});
   void QuotaAsync(std::string_view name_space, Duration timeout, Done<Result<std::optional<uint64_t>>> done);
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;
 
  private:
   void CallAboutQuota(std::string_view name_space, bool set, std::optional<uint64_t> bytes, Duration timeout,
-                      Done<Result<std::optional<uint64_t>>> done);
+                      Done<Result<std::optional<uint64_t>>> done, const std::stop_token& stop = {});
   template <typename T>
   void Reject(std::type_identity_t<T> answer, Done<T> done);
   Time Now() const;

@@ -29,6 +29,7 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .write_rate = heartbeat.write_rate(),
           .incoming = heartbeat.incoming(),
           .restarting = node.restarting(),
+          .held_shards = heartbeat.held_shards(),
           .kept_replicas = heartbeat.kept_replicas(),
           .kept_bytes = heartbeat.kept_bytes(),
           .abandoned_replicas = heartbeat.abandoned_replicas(),
@@ -36,8 +37,7 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .disk_used = heartbeat.disk_tier().bytes(),
           .incarnation = heartbeat.incarnation(),
           .clock_ns = heartbeat.clock_ns(),
-          .drain_order = heartbeat.drain_order(),
-          .held_shards = heartbeat.held_shards()};
+          .drain_order = heartbeat.drain_order()};
 }
 
 bool Supersedes(const wire::Description::Node& node, const NodeStatus& known) {

@@ -37,6 +37,7 @@ void DrainOperation::Start() {
 }
 
 void DrainOperation::Look() {
+  if (call_->revoked()) return Finish();
   auto saw = lifetime_.Guard(
       [this](const Result<PoolStatus>& pool) { pool.ok() ? Saw(*pool) : EndIfItLasts(pool.status()); });
   DescribeOperation::Launch(context_, kCallTimeout, [&home = loop(), saw](Result<PoolStatus> pool) {
@@ -131,6 +132,7 @@ void DrainOperation::Withdraw(const PoolStatus& pool, const NodeStatus& node) {
 // Through every meta server, since some may be out of touch with the node. Its heartbeat is the confirmation.
 // Even a node that is draining is told, since that voids any older order to cancel that is on its way.
 void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel) {
+  if (call_->revoked()) return;  // The caller has moved on, and may have given another order.
   for (const MetaStatus& meta : pool.metas) {
     wire::Message call;
     call.mutable_drain()->set_node(node_);
