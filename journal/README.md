@@ -161,8 +161,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
 - [cancelled-change-went-on.md](bugs/cancelled-change-went-on.md): A cancelled remove, drain or quota went on, and undid later changes
 - [change-waited-for-ever-for-a-witness.md](bugs/change-waited-for-ever-for-a-witness.md): A change waited for ever for a witness
-- [clone-hides-its-original.md](bugs/clone-hides-its-original.md): A drive that was once cloned is not awaited when it is left out (open)
+- [clone-hides-its-original.md](bugs/clone-hides-its-original.md): A drive that was once cloned is not awaited when it is left out
 - [closed-connection-ended-a-live-read.md](bugs/closed-connection-ended-a-live-read.md): A slow read lost its object when it changed connections
+- [damaged-memory-dropped-the-disks-copy.md](bugs/damaged-memory-dropped-the-disks-copy.md): Damage in memory also dropped the sound copy on a drive
 - [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
 - [drain-gave-up-on-a-resting-drive.md](bugs/drain-gave-up-on-a-resting-drive.md): A drain gave up while another node's drive rested
@@ -171,9 +172,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
 - [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
-- [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects (open)
+- [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
+- [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
 - [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
+- [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
 - [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements (open)
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
@@ -182,7 +185,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
 - [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota (open)
 - [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
-- [recalled-tombstones-look-new.md](bugs/recalled-tombstones-look-new.md): A wipe and then a restore empty the disks of a node that missed no change (open)
+- [recalled-tombstones-look-new.md](bugs/recalled-tombstones-look-new.md): A wipe and then a restore empty the disks of a node that missed no change
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
 - [renewals-judged-by-the-leaf.md](bugs/renewals-judged-by-the-leaf.md): Four faults in how a server judged its own certificate
 - [repair-did-not-wait-for-running-witnesses.md](bugs/repair-did-not-wait-for-running-witnesses.md): A log was repaired without the witnesses that were running

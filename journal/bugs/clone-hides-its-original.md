@@ -1,6 +1,6 @@
 # A drive that was once cloned is not awaited when it is left out
 
-**Open.** A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that a moved or cloned disk costs nothing.
+A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that a moved or cloned disk costs nothing.
 
 ## How it showed
 
@@ -9,13 +9,15 @@ A drive was cloned to a second node, and both filled with their own objects. The
 
 ## The cause
 
-The tester took this from reading the code, and nobody has confirmed it.
 Both drives keep one id for good, and `NamedDrives::Update` takes that id as present.
 
-## The fix to try
+## The fix
 
-No fix was attempted, for lack of time. Give a drive a new id when two live nodes name the same one.
+The log names an id once for each drive that has it, and a drive that is present accounts for only one of those names (`Unaccounted`). One that appears at a new address while the old one's node is down has moved, and takes its name over.
+A new id was weighed. Every segment and summary on the drive carries the id, so that would need a second one in the label, and an order from the pool.
 
-## The test
+**What is left.** If the clone and the original have never run at the same time, the pool cannot tell the clone from a move. The original is then an old copy.
 
-The story `OneThatIsLeftOutIsStillNotAwaitedBesideItsClone` asserts the wrong behaviour on all four seeds, and fails on each without the trigger.
+## The tests
+
+`OneThatIsLeftOutIsAwaitedBesideItsClone` and `OneThatIsLeftOutCanBeForgottenBesideItsClone` fail without the fix. The first version of the fix awaited a moved drive for ever, which `OneThatHasMovedIsNotTakenForAClone` showed.

@@ -10,6 +10,6 @@
 
 **The cost.** Up to 2 s more before a repaired shard opens.
 
-**What is left.** A witness that comes later still counts as a second history, and its tombstones are not logged again.
+**A witness that comes later** has [its own page](late-witness-emptied-held-shards.md).
 
 **The test.** `ARepairWaitsForAWitnessThatIsRunning` fails without the fix. Its first form passed, since simulated nodes answer within milliseconds, so it pauses the witness for a second. The tester's script now shows no harm in 5 runs.

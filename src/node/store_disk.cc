@@ -116,6 +116,17 @@ Pin Store::Disk::Demote(Replica& replica) {
   return store_.LeaveMemory(replica);
 }
 
+// If it was saved after the damage, that copy fails its own checks when it is read.
+bool Store::Disk::FallBackOnDrive(const Version& version) {
+  Pin damaged;  // Freed after the lock is released.
+  std::lock_guard lock(store_.mutex_);
+  Replica* replica = store_.FindPublished(version);
+  const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+  if (!copy || !copy->ManifestIntact()) return false;
+  if (replica->memory != nullptr) damaged = Demote(*replica);
+  return true;
+}
+
 std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
   while (!log.resting()) {
     std::lock_guard lock(store_.mutex_);

@@ -16,6 +16,9 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // Without the store's lock. Has enough be outgoing for this many pages and for the puts that follow.
   // Says whether saves are then under way.
   bool SaveAhead(const Arrival& arrival, size_t page_count, storage::DiskTier::Saving saving);
+  // Also without it. Drops a replica's damaged memory if a drive has the replica too, and says whether one
+  // has.
+  bool FallBackOnDrive(const Version& version);
 
   // These are for DiskLabels, and are without the lock too.
   struct Recovered {

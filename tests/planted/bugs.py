@@ -1156,6 +1156,42 @@ BUGS = [
         "false &&",
     ),
     Bug(
+        "disks: recalled tombstones are dated anew",
+        "src/meta/log/tombstones.cc",
+        "wire::StampOf(recalled.logged())",
+        "StampAt(log_.epoch(), services_.loop.Now())",
+    ),
+    Bug(
+        "disks: a forgotten node bars labels after a repair",
+        "src/meta/log/recall.cc",
+        "std::min(needs.synced, *needs.label)",
+        "std::max(needs.synced, Stamp())",
+    ),
+    Bug(
+        "disks: a first checkpoint vouches for forgotten nodes",
+        "src/meta/ownership/checkpoints.cc",
+        "std::max(At(ended_at_), struck)",
+        "std::max(At(ended_at_), std::min(struck, Stamp()))",
+    ),
+    Bug(
+        "disks: a clone accounts for its original",
+        "src/meta/ownership/named_drives.cc",
+        "set_difference(gone, come,",
+        "set_difference(gone, found,",
+    ),
+    Bug(
+        "the log: a late witness's tombstones are not logged again",
+        "src/meta/log/recall.cc",
+        "EpochThatOverrules(log, other) > other.position().epoch()",
+        "false",
+    ),
+    Bug(
+        "the log: a full one takes a forget for a change",
+        "src/meta/ownership/views.cc",
+        "tombstones_.full() && !tombstones_.AwaitFirstChange()",
+        "tombstones_.full()",
+    ),
+    Bug(
         "disks: a repaired log believes earlier labels",
         "src/meta/log/recall.cc",
         "log.BarLabelsBefore(oldest_label);",

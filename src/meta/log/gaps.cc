@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "meta/log/past.h"
+#include "meta/log/recall.h"
 #include "wire/marks.h"
 
 namespace rangewell::meta {
@@ -52,27 +53,6 @@ void AwaitMembers(const LogState& end, uint64_t epoch, wire::LogHead& head) {
     gap.set_sum_of_runs(view.sum_of_runs());
     if (--wanted == 0) return;
   }
-}
-
-// The epoch from which the log has gone on without the other's last entries, if every change since has left a
-// tombstone that ends the other's versions. So it is when a witness comes after the repair. Otherwise 0.
-uint64_t EpochThatOverrules(const LogState& log, const LogState& other) {
-  uint64_t first = UINT64_MAX;
-  bool remembers_parting = log.head.forgotten_epoch() == 0;
-  for (const wire::Position& last : log.head.history()) {
-    if (other.Has(last)) {
-      remembers_parting = true;
-    } else {
-      first = std::min(first, last.epoch());
-    }
-  }
-  const auto opened_by_then = [&](const wire::Gap& gap) { return gap.members() > 0 && gap.epoch() <= first; };
-  const bool repaired_by_then =
-      log.head.trusted_from() <= first || std::ranges::any_of(log.head.gaps(), opened_by_then);
-  const bool logs_all = repaired_by_then && log.HasUnnamed() && log.head.unnamed_from().epoch() < first;
-  const bool unchanged = log.head.tombstones().empty() && log.head.first_batch() == log.head.next_batch();
-  const bool overrules = remembers_parting && logs_all && (unchanged || other.position().epoch() < first);
-  return overrules && first != UINT64_MAX ? first : 0;
 }
 
 // Once the log has been repaired from these ends.

@@ -8,9 +8,10 @@ namespace rangewell::meta {
 namespace {
 
 // Stamps of two histories that have gone on apart cannot be compared, so neither's tombstones fit the other.
-bool GoesOnFrom(const LogState& later, const LogState& log) {
+bool AreOrdered(const LogState& other, const LogState& log) {
   const wire::Position& end = log.position();
-  return end.term() == 0 || (later.Has(end) && end.epoch() > later.head.forgotten_epoch());
+  return end.term() == 0 || (other.Has(end) && end.epoch() > other.head.forgotten_epoch()) ||
+         EpochThatOverrules(log, other) > other.position().epoch();
 }
 
 // What a node or a disk must have seen of one lost history, since no tombstone will tell it.
@@ -30,6 +31,7 @@ Needs Recall(const LogState& log, const wire::Mark& mark, wire::RecentTombstones
                                      recent.ParseFromString(mark.recent()) && recent.has_since()) {
     omitted = recent.since();
     *recalled = std::move(recent);
+    *recalled->mutable_logged() = bounds.end().logged();
   }
   const Stamp lost_until = log.Has(omitted.entry()) ? Stamp() : wire::StampOf(omitted.logged());
   // Changes have left no tombstones for the nodes that were struck off, and this log may still name them.
@@ -40,6 +42,8 @@ Needs Recall(const LogState& log, const wire::Mark& mark, wire::RecentTombstones
   if (recalled != nullptr)
     needs.synced = std::min(floor, std::max({wire::StampOf(bounds.base()), struck, lost_until}));
   if (bounds.has_oldest_label()) needs.label = std::max(wire::StampOf(bounds.oldest_label()), lost_until);
+  // But they have for disks, and those serve any node that was synced as lately as a label that is believed.
+  if (recalled != nullptr && needs.label) needs.synced = std::min(needs.synced, *needs.label);
   return needs;
 }
 
@@ -78,6 +82,25 @@ wire::Mark WitnessMarkOf(const LogState& log, Roster& roster) {
   return mark;
 }
 
+uint64_t EpochThatOverrules(const LogState& log, const LogState& other) {
+  uint64_t first = UINT64_MAX;
+  bool remembers_parting = log.head.forgotten_epoch() == 0;
+  for (const wire::Position& last : log.head.history()) {
+    if (other.Has(last)) {
+      remembers_parting = true;
+    } else {
+      first = std::min(first, last.epoch());
+    }
+  }
+  const auto opened_by_then = [&](const wire::Gap& gap) { return gap.members() > 0 && gap.epoch() <= first; };
+  const bool repaired_by_then =
+      log.head.trusted_from() <= first || std::ranges::any_of(log.head.gaps(), opened_by_then);
+  const bool logs_all = repaired_by_then && log.HasUnnamed() && log.head.unnamed_from().epoch() < first;
+  const bool unchanged = log.head.tombstones().empty() && log.head.first_batch() == log.head.next_batch();
+  const bool overrules = remembers_parting && logs_all && (unchanged || other.position().epoch() < first);
+  return overrules && first != UINT64_MAX ? first : 0;
+}
+
 wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire::Mark* const> marks,
                                             uint64_t epoch) {
   const Stamp all = StampAt(epoch, kLongAgo);
@@ -88,11 +111,11 @@ wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire:
     const auto contains = [&](const LogState& each) { return each.Contains(*mark); };
     if (contains(log) || std::ranges::any_of(histories, contains)) continue;
     histories.emplace_back(LogState::Of(*mark)).RaiseFloor(wire::StampOf(mark->floor()));
-    const bool goes_on = histories.size() == 1 && GoesOnFrom(histories.back(), log);
-    const Needs needs = Recall(log, *mark, goes_on ? &recalled : nullptr);
+    const bool ordered = histories.size() == 1 && AreOrdered(histories.back(), log);
+    const Needs needs = Recall(log, *mark, ordered ? &recalled : nullptr);
     base = std::max(base, needs.synced);
     // Without a checkpoint, this log's own changes have left no tombstones for disks.
-    const bool had_no_disks = !goes_on && !log.head.has_checkpoint();
+    const bool had_no_disks = !ordered && !log.head.has_checkpoint();
     oldest_label = std::max(oldest_label, had_no_disks ? all : needs.label.value_or(all));
   }
   if (histories.empty()) return {};

@@ -16,6 +16,10 @@ std::string DescribeBounds(const LogState& log);
 std::string DescribeRecent(const LogState& log);
 wire::Mark WitnessMarkOf(const LogState& log, Roster& roster);
 
+// The epoch from which the log has gone on without the other's last entries, if every change since has left a
+// tombstone that ends the other's versions. So it is when a witness comes after the repair. Otherwise 0.
+uint64_t EpochThatOverrules(const LogState& log, const LogState& other);
+
 // Before the log takes the marks' history, with the latest mark first. Raises its base and its checkpoint
 // past all lost changes but those whose tombstones it gives.
 wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire::Mark* const> marks,

@@ -163,22 +163,23 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   tombstone.set_key_low(hash.second);
   wire::SetStamp(tombstone.mutable_stamp(), stamp);
   tombstone.set_of_put(of_put);
-  Added(tombstone);
+  Added(tombstone, StampAt(log_.epoch(), services_.loop.Now() + 1ns));
   log_.WhenWitnessed(std::move(counted));
 }
 
+// They keep their date, so that a later repair does not take them for news to a node that had seen them.
 void Tombstones::LogAgain(const wire::RecentTombstones& recalled) {
   for (const wire::Tombstone& tombstone : recalled.tombstones())
-    Added(*log_.Amend().head.add_tombstones() = tombstone);
+    Added(*log_.Amend().head.add_tombstones() = tombstone, wire::StampOf(recalled.logged()));
 }
 
-void Tombstones::Added(const wire::Tombstone& tombstone) {
+void Tombstones::Added(const wire::Tombstone& tombstone, Stamp logged) {
   LogState& log = log_.Amend();
   Note(tombstone, log.head.next_batch());
   ++services_.stats.tombstones;
   wire::TombstonePlace& end = *log.head.mutable_end_of_tombstones();
   *end.mutable_entry() = log.position();
-  wire::SetStamp(end.mutable_logged(), StampAt(log_.epoch(), services_.loop.Now() + 1ns));
+  wire::SetStamp(end.mutable_logged(), std::max(logged, wire::StampOf(end.logged())));
   if (log.head.tombstones_size() >= kPerBatch) MoveOutOfHead(log);
 }
 

@@ -61,7 +61,7 @@ class Tombstones {
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
   void Loaded(const wire::LogHead& head, std::deque<Batch> found);
-  void Added(const wire::Tombstone& tombstone);
+  void Added(const wire::Tombstone& tombstone, Stamp logged);
   void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;
 

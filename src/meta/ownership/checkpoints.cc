@@ -17,10 +17,12 @@ bool Checkpoints::MayHaveDisks(const NodeInfo& node) const {
 }
 
 // No node with disks has had a lease since the last checkpoint ended, so no label from then on is from before
-// now.
+// now. It must not vouch for the nodes that were struck off meanwhile, since changes have left them nothing.
 void Checkpoints::Admit(const NodeInfo& node) {
-  if (MayHaveDisks(node) && !log_.draft().head.has_checkpoint())
-    wire::SetStamp(log_.Amend().head.mutable_checkpoint(), At(ended_at_));
+  if (!MayHaveDisks(node) || log_.draft().head.has_checkpoint()) return;
+  LogState& log = log_.Amend();
+  const Stamp struck = std::min(log.floor(), wire::StampOf(log.head.unnamed_from()));
+  wire::SetStamp(log.head.mutable_checkpoint(), std::max(At(ended_at_), struck));
 }
 
 // One that is away does until it leaves the roster, or another has its address.

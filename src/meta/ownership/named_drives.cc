@@ -31,6 +31,19 @@ bool Has(const NodeList::Drives& drives, uint64_t id) {
   return std::ranges::binary_search(drives, id, {}, &NodeList::Drive::id);
 }
 
+std::pair<uint64_t, uint64_t> PlaceOf(const NodeList::Drive& drive) { return {drive.id, drive.address}; }
+
+// Copies of a drive share its id, so each of `found` accounts for only one of `named`: that which was at its
+// address, or else any, since it may have moved. Gives the rest.
+NodeList::Drives Unaccounted(const NodeList::Drives& named, const NodeList::Drives& found) {
+  NodeList::Drives gone, come, rest;
+  std::ranges::set_difference(named, found, std::back_inserter(gone), {}, PlaceOf, PlaceOf);
+  std::ranges::set_difference(found, named, std::back_inserter(come), {}, PlaceOf, PlaceOf);
+  std::ranges::set_difference(gone, come, std::back_inserter(rest), {}, &NodeList::Drive::id,
+                              &NodeList::Drive::id);
+  return rest;
+}
+
 }  // namespace
 
 const NodeList::Drives& NamedDrives::Named() const {
@@ -39,10 +52,22 @@ const NodeList::Drives& NamedDrives::Named() const {
   return log.head.drives() != 0 ? log.lists.at(log.head.drives())->drives : none;
 }
 
+// A drive that a running node has may have been taken from one that is down.
 NodeList::Drives NamedDrives::Present() const {
-  return DrivesOf(services_.roster, [&](const NodeInfo& node) {
-    return !IsDrained(node) && !SaidGoodbye(node) && counts_(node);
+  const auto of_nodes = [&](bool up) {
+    return DrivesOf(services_.roster, [&](const NodeInfo& node) {
+      return node.up() == up && !IsDrained(node) && !SaidGoodbye(node) && counts_(node);
+    });
+  };
+  const NodeList::Drives running = of_nodes(true);
+  const NodeList::Drives unmoved = Unaccounted(Named(), running);
+  NodeList::Drives stopped = of_nodes(false), present;
+  std::erase_if(stopped, [&](const Drive& drive) {
+    const bool known = Has(running, drive.id) || Has(Named(), drive.id);
+    return known && !std::ranges::binary_search(unmoved, PlaceOf(drive), {}, PlaceOf);
   });
+  std::ranges::merge(running, stopped, std::back_inserter(present));
+  return present;
 }
 
 // A drain may have been cancelled since this server last heard of it.
@@ -58,8 +83,8 @@ void NamedDrives::Update() {
   const NodeList::Drives emptied = Emptied();
   const auto before = std::exchange(left_out_since_, {});
   NodeList::Drives named = present;
-  for (const Drive& drive : Named()) {
-    if (Has(present, drive.id) || std::ranges::binary_search(emptied, drive)) continue;
+  for (const Drive& drive : Unaccounted(Named(), present)) {
+    if (std::ranges::binary_search(emptied, drive)) continue;
     const Time since = before.contains(drive.id) ? before.at(drive.id) : services_.loop.Now();
     if (StampAt(log_.epoch(), since) < log_.draft().base()) continue;
     left_out_since_[drive.id] = since;
@@ -86,10 +111,9 @@ NodeList::Drives NamedDrives::ToForget(const std::string& address) const {
   for (const NodeInfo& node : services_.roster.nodes()) {
     if (node.stream == 0 && counts_(node)) unheard.insert(StableHash(node.address()));
   }
-  const NodeList::Drives present = Present();
   NodeList::Drives chosen;
-  std::ranges::copy_if(Named(), std::back_inserter(chosen), [&](const Drive& drive) {
-    return !Has(present, drive.id) && !unheard.contains(drive.address) &&
+  std::ranges::copy_if(Unaccounted(Named(), Present()), std::back_inserter(chosen), [&](const Drive& drive) {
+    return !unheard.contains(drive.address) &&
            (address == wire::kAbsentNodes || drive.address == StableHash(address));
   });
   return chosen;

@@ -531,7 +531,8 @@ void Views::DropForgotten() {
   // A pool that no operator ordered may stand in for another, whose disks take a floor that rises for a
   // change.
   const bool costs_nothing = wire::IsOrdered(services_.membership.map()) && OthersWereSyncedSince(*left);
-  if (*left > log.floor() && !tombstones_.full() && !costs_nothing) return;
+  const bool in_the_way = tombstones_.full() && !tombstones_.AwaitFirstChange();
+  if (*left > log.floor() && !in_the_way && !costs_nothing) return;
   log_.Amend().RaiseFloor(*left);
   DropForgottenUpToFloor(log_.Amend());
   Changed();

@@ -62,8 +62,8 @@ Result<IndexReader> IndexReader::Open(const io::Descriptor& file) {
   if (!std::ranges::equal(reader.Take(kMagic.size()), std::as_bytes(std::span(kMagic))))
     return Status(Code::kCorrupt, "its index is damaged");
   if (const uint32_t version = reader.TakeNumber(); version != kVersion && version != kVersionWithHolds) {
-    return Status(Code::kInvalid,
-                  fmt::format("its index has format {}, and this release reads {}", version, kVersion));
+    return Status(Code::kInvalid, fmt::format("its index has format {}, and this release reads {} and {}",
+                                              version, kVersion, kVersionWithHolds));
   }
   return reader;
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/control/held_replicas.h"
+#include "node/store_disk.h"
 #include "storage/disk/disk_log.h"
 #include "wire/fields.h"
 
@@ -17,6 +18,10 @@ wire::Answer CheckShardsLease(Store& store, const Version& version, Time now) {
   if (!key && !relay) return wire::MISS;
   const auto covered = [&](const std::string& held) { return store.leases().Cover(StableHash(held), now); };
   return (!key || covered(*key)) && (!relay || covered(relay->options().key)) ? wire::OK : wire::NO_LEASE;
+}
+
+void DropDamaged(Store& store, const Version& version) {
+  if (store.disk() == nullptr || !store.disk()->FallBackOnDrive(version)) store.ReportDamage(version);
 }
 
 }  // namespace
@@ -36,7 +41,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
     spdlog::error(
         "the checksums of version {} are damaged in memory, so the copy is dropped. Check this host's RAM.",
         version.ToString());
-    store.ReportDamage(version);
+    DropDamaged(store, version);
     return wire::ResponseMessage(wire::CORRUPT);
   }
   wire::Message reply = wire::ResponseMessage(object ? lease : wire::MISS);
@@ -94,7 +99,7 @@ wire::Message AnswerRecheck(Store& store, Traffic& traffic, const wire::Recheck&
     spdlog::error(
         "part {} of version {} is damaged in memory, so the copy is dropped. Check this host's RAM.",
         recheck.part(), version.ToString());
-    relay ? store.relays().Lose(*relay) : store.ReportDamage(version);
+    relay ? store.relays().Lose(*relay) : DropDamaged(store, version);
   }
   return wire::ResponseMessage(damaged ? wire::CORRUPT : wire::OK);
 }

@@ -10,9 +10,11 @@
 
 #include "base/part_checker.h"
 #include "node/restart/kept_memory.h"
+#include "node/serve/short_requests.h"
 #include "storage/disk/disk_read.h"
 #include "storage/disk/disk_tier.h"
 #include "storage/fake_drive.h"
+#include "wire/fields.h"
 
 namespace rangewell::node {
 namespace {
@@ -385,6 +387,23 @@ TEST_F(StoreWithDisk, AnObjectThatIsReadAgainAndAgainReturnsToMemoryAndEvictsNot
   for (size_t part = 0; part < object->parts().count(); ++part) ASSERT_TRUE(object->Intact(part));
   EXPECT_EQ(object->manifest()->attributes(), "attributes");
   EXPECT_EQ(store_->stats().evictions, 0U);
+}
+
+TEST_F(StoreWithDisk, DamageInMemoryLeavesTheCopyOnADrive) {
+  Start(4 * kMiB, 64 * kMiB);
+  PushOut(Put());
+  for (int i = 0; i < 3; ++i, RunDrives()) store_->Open(VersionFor(0), Store::kRead);
+  ASSERT_TRUE(store_->Peek(VersionFor(0)));
+  store_->Peek(VersionFor(0))->ForEachBuffer(0, 1, [](Buffer bytes) { bytes[0] ^= std::byte{1}; });
+  Traffic traffic;
+  wire::Recheck recheck;
+  wire::SetVersion(recheck.mutable_version(), VersionFor(0));
+  EXPECT_EQ(AnswerRecheck(*store_, traffic, recheck).response().answer(), wire::CORRUPT);
+  EXPECT_FALSE(store_->Peek(VersionFor(0)));
+  EXPECT_TRUE(store_->TakeLosses().empty());
+  for (int i = 0; i < 3; ++i, RunDrives()) ASSERT_TRUE(store_->Open(VersionFor(0), Store::kRead));
+  const Pin again = store_->Peek(VersionFor(0));
+  EXPECT_TRUE(again && again->Intact(0));
 }
 
 // Its disk may yet be refused, and a copy in memory would outlive that.

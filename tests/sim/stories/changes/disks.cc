@@ -107,6 +107,44 @@ class Disks : public Story {
     ASSERT_TRUE(node.unjudged.contains(version));
   }
 
+  void Forget(const std::string& address) {
+    Client(0).client->ForgetAsync(address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+    sim->RunFor(kCheckpointed);
+  }
+
+  void BeginWithAClone() {
+    BeginWithOneCopy();
+    Program& clone = NodeOtherThan(*holder);
+    StartFromBackup(clone);
+    ExpectServed(clone);
+    sim->RunFor(kCheckpointed);
+    Forget("absent");  // Or the drives that the clone replaced would be awaited.
+  }
+
+  // The other node has no disks. After `last`, odd seeds wipe the ledger, and even ones restore it.
+  void LeaveOutAndForgetAnother(const std::function<void()>& last) {
+    BeginWithOneCopy();
+    PutUntil([&] { return holder->node->stats().disk_replicas > 2; });
+    sim->RunFor(kLabelled);
+    sim->Kill(*holder);
+    backup = std::exchange(holder->media, {});
+    sim->Start(*holder);
+    sim->RunFor(kCheckpointed);
+    Program& other = NodeOtherThan(*holder);
+    sim->Kill(other);
+    other.media.clear();
+    sim->Start(other);
+    sim->RunFor(kCheckpointed);
+    const LedgerService::Contents before = sim->ledger().contents();
+    sim->Kill(other, /*lose_power=*/true);
+    sim->RunFor(kCheckpointed);
+    Forget(other.address);
+    last();
+    sim->ReplaceLedger(GetParam() % 2 == 0 ? before : LedgerService::Contents());
+    RestartMetas();
+    sim->RunFor(kCheckpointed);
+  }
+
   // It keeps its memory, and is left paused. `media` gets the disks that it had.
   void SwapDisks(Program& node, std::vector<Medium>& media) {
     const auto before = node.node->store().List();
@@ -644,50 +682,63 @@ TEST_P(Disks, PutsStillWaitForTheLedgerAfterATakeoverWhileOneIsLeftOut) {
   EXPECT_GT(Total(&Stats::tombstones), tombstones);
 }
 
-// A known issue.
-TEST_P(Disks, OneThatIsLeftOutIsStillNotAwaitedBesideItsClone) {
-  BeginWithOneCopy();
-  Program& clone = NodeOtherThan(*holder);
-  StartFromBackup(clone);
-  ExpectServed(clone);
-  sim->RunFor(kCheckpointed);
-  // Or the drives that the clone replaced would be awaited.
-  Client(0).client->ForgetAsync("absent", {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
-  sim->RunFor(kCheckpointed);
+TEST_P(Disks, OneThatIsLeftOutIsAwaitedBesideItsClone) {
+  BeginWithAClone();
   LeaveOut();
   ChangeOtherKeys();
-  EXPECT_EQ(CountLeftOut(), 0U);
+  RestartMetas();
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), backup.size());
   StartFromBackup(*holder);
-  ExpectNeverServed(*holder);
+  ExpectServed(*holder);
 }
 
-// A known issue.
-TEST_P(Disks, OneThatIsLeftOutIsStillLostToAWipeAfterAnotherNodeIsForgotten) {
-  BeginWithOneCopy();
-  sim->Kill(*holder);
-  backup = std::exchange(holder->media, {});
-  sim->Start(*holder);
+TEST_P(Disks, OneThatIsLeftOutCanBeForgottenBesideItsClone) {
+  BeginWithAClone();
+  LeaveOut();
   sim->RunFor(kCheckpointed);
+  EXPECT_EQ(CountLeftOut(), backup.size());
+  Forget("absent");
+  EXPECT_EQ(CountLeftOut(), 0U);
+}
+
+TEST_P(Disks, OneThatHasMovedIsNotTakenForAClone) {
+  BeginWithOneCopy();
+  sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
+  sim->RunFor(kLease);
   Program& other = NodeOtherThan(*holder);
   sim->Kill(other);
-  other.media.clear();
+  std::ranges::copy(std::exchange(holder->media, {}), std::back_inserter(other.media));
   sim->Start(other);
+  ExpectServed(other);
   sim->RunFor(kCheckpointed);
-  sim->Kill(other, /*lose_power=*/true);
+  sim->Start(*holder);
   sim->RunFor(kCheckpointed);
-  Client(0).client->ForgetAsync(other.address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
-  sim->RunFor(kCheckpointed);
-  sim->ReplaceLedger({});
-  sim->RunFor(kCheckpointed);
-  StartFromBackup(*holder);
-  AwaitLease(*holder);
-  sim->RunFor(kCheckpointed);
-  EXPECT_CODE(Read("k", 0, 30s), kMiss);
-  sim.reset();
+  EXPECT_EQ(CountLeftOut(), 0U);
 }
 
-// A known issue.
-TEST_P(Disks, AWipeAndThenARestoreStillEmptyOneThatMissedNoChange) {
+TEST_P(Disks, OneThatIsLeftOutOutlivesTheLedgerThoughAnotherNodeWasForgotten) {
+  LeaveOutAndForgetAnother([] {});
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, NorDoesItThenBringBackWhatWasRemoved) {
+  LeaveOutAndForgetAnother([&] { EXPECT_CODE(Remove("k"), kOk); });
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+  EXPECT_GT(holder->node->stats().disk_replicas, 0U);
+}
+
+TEST_P(Disks, NorIsItThenDroppedWhileAWitnessIsAway) {
+  LeaveOutAndForgetAnother([&] { sim->Kill(*holder); });
+  holder->media = backup;
+  sim->Start(*holder);
+  AcceptTheRiskFor("k");
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, AWipeAndThenARestoreCostOneThatMissedNoChangeNothing) {
   BeginWithOneCopy();
   for (int i = 0; i < 75; ++i) {
     const std::string key = "removed " + std::to_string(i);
@@ -706,8 +757,7 @@ TEST_P(Disks, AWipeAndThenARestoreStillEmptyOneThatMissedNoChange) {
   RestartMetas();
   sim->RunFor(kCheckpointed);
   sim->Start(*holder);
-  ExpectNeverServed(*holder);
-  EXPECT_FALSE(holder->Holds(version));
+  ExpectServed(*holder);
 }
 
 TEST_P(Disks, OneThatWasDrainedIsNotAwaited) {

@@ -153,6 +153,26 @@ TEST_P(EmptyLedger, ForgettingAbsentNodesCostsAHeldDiskNothing) {
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
+TEST_P(EmptyLedger, NorIfTheNewLedgerIsFull) {
+  BeginWithADisk();
+  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
+  sim->Start(first());
+  sim->AddNode();
+  sim->RunFor(5s);
+  sim->Kill(sim->nodes()[2]);
+  sim->RunFor(30s);
+  Read("k", 0, 10s);  // The client finds the new pool.
+  sim->ledger().space = {.quota = 4 * kMiB, .used = 4 * kMiB * 92 / 100};
+  bool done = false;
+  Client(0).client->ForgetAsync("absent", {}, [&](const auto& known) { done = known.ok() && *known; });
+  Until([&] { return done; });
+  sim->RunFor(20s);
+  sim->ledger().space = {};
+  ASSERT_GT(HeldReplicas(), 0U);
+  RebootWith(unmounted);
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
+}
+
 // With the later seeds the disk's node comes only afterwards, and with even ones a key changes after all.
 TEST_P(EmptyLedger, NorDoesForgettingANodeOfTheNewPool) {
   BeginWithADisk();

@@ -112,6 +112,54 @@ TEST_P(Witnesses, NorIsOneThatLeftNoTombstoneForAForgottenNode) {
   Return();
 }
 
+TEST_P(Witnesses, NorIfThePoolHasSinceGotItsFirstDisk) {
+  Begin({.nodes = 6, .metas = 1, .shards = 1, .drives = 1});
+  std::vector<Medium> disks;
+  for (Program& node : sim->nodes()) {
+    node.refitted = true;
+    sim->Kill(node), disks = std::exchange(node.media, {}), sim->Start(node);
+  }
+  sim->RunFor(20s);
+  ASSERT_TRUE(sim->Forget("absent").ok());
+  Until([&] { return !Head("k").has_checkpoint(); });
+  PutBoth(6);
+  sim->RunFor(3s);
+  MakeAbsent(first());
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(sim->Forget("absent").ok());
+  sim->RunFor(10s);
+  ASSERT_TRUE(Remove("removed").yes);
+  ASSERT_TRUE(Head("removed").tombstones().empty());
+  sim->Kill(sim->nodes()[1]), sim->nodes()[1].media = disks, sim->Start(sim->nodes()[1]);
+  Until([&] { return Head("k").has_checkpoint(); });
+  sim->RunFor(3s);
+  GoBackTo(std::move(before));
+  ExcuseDrop(first(), "k");
+  Return();
+}
+
+TEST_P(Witnesses, OneThatComesAfterTheRepairCostsAbsentNodesOnlyWhatWasRemoved) {
+  Begin({.nodes = 4, .metas = 1, .shards = 1, .dated_epochs = true});
+  PutBoth(4);
+  sim->RunFor(12s);
+  Program& late = sim->nodes()[3];
+  for (int i = 0; i < 3; ++i) sim->Pause(sim->nodes()[i]);
+  sim->RunFor(30s);
+  ASSERT_TRUE(Remove("removed").yes);
+  sim->Pause(late);
+  sim->Kill(sim->metas()[0]);
+  sim->ReplaceLedger({});
+  sim->RunFor(12s);
+  for (int i = 1; i < 3; ++i) sim->Resume(sim->nodes()[i]);
+  sim->Start(sim->metas()[0]);
+  sim->RunFor(20s);
+  if (GetParam() > 2) Put("meanwhile");
+  sim->Resume(late);
+  sim->RunFor(20s);
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
 TEST_P(Witnesses, AStoppedNodesDiskLosesOnlyWhatWasRemoved) {
   BeginWithAStoppedNode(3);
   LedgerService::Contents before = sim->ledger().contents();

@@ -1,0 +1,11 @@
+# A witness that came after the repair made held nodes drop their shards
+
+**Who found it.** A fixer, a model, by reading.
+
+**How it showed.** In the simulator, one node alone witnessed a remove, and returned 20 s after the wiped log had been repaired. The nodes that had waited for it then dropped the whole shard.
+
+**The cause.** The log had gone on, so the witness's mark counted as a second history, whose tombstones are of no use. The base rose to its floor.
+
+**The fix.** `OpenGaps` already knew that this is [no fork](late-witness-taken-for-a-fork.md). `MakeUpForLostEntries` now asks the same function, and logs the tombstones again if all the log's own epochs are above the witness's. They can then end no later put.
+
+**The test.** `OneThatComesAfterTheRepairCostsAbsentNodesOnlyWhatWasRemoved`.
