@@ -152,3 +152,7 @@ The answer about an old entry is still missed. The answer to a drop, which once 
 Kept memory, the ledger's cells and the parsers of settings got targets. `scripts/fuzz.sh` ran all fifteen on the libraries of `cf6c2b8`, and not again on later ones.
 Thirteen had a million inputs each, `kept_memory_fuzz` 530,000 and `tenant_fuzz` 9,000. There was [one failure](bugs/name-ends-in-half-a-character.md), and its target had its million after the fix.
 No target gives a running meta server a log that has sound checksums and makes no sense.
+
+## Lost ledgers
+
+Seeds from 50,000,000 on wipe the ledger often, restore it with no `init --replace`, and have faults of up to 45 s. They rebuild [a private variant](bugs/repaired-log-bars-sound-replicas.md) from its description. About 1% fail.

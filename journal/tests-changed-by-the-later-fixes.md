@@ -74,3 +74,7 @@ Three of [the corrections](bugs/documents-contradict-each-other.md) took the wea
 | Benchmarks: the eviction of any version that appeared during a put excuses a miss | **No:** promise 6 | Record each put's version, and have `KeyHistory::ReplicasOf` return only that one's replicas |
 | Benchmarks: a later read is put down to a relay | **Only if there was one** | Let `by_relay` also require a sample with `relaying` above 0. To be exact, log relays |
 | Benchmarks: any sickness is a silence that excuses a repair | **No.** Nothing is rebuilt for a slow node | Delete the loop over `sicknesses_` in `Outages::SilencesOf`. Heavy loss of packets is an outage already |
+
+## What became of the simulator's remedies
+
+A fixer, a model, tried them.

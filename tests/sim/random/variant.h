@@ -13,22 +13,31 @@ struct Variant {
   bool dense = false;  // There are three times as many.
   bool drains = false;
   bool three_replicas = false;
-  bool network = false;      // Links flap, the pool splits in two, and reads of the ledger are lost.
-  bool drift = false;        // Clocks are as far apart as leases allow.
-  bool long_faults = false;  // Of up to 12 minutes.
-  bool for_good = false;     // Some servers never return.
-  bool one_fault = false;    // And then every read of a survivor must succeed.
-  bool disks = false;        // Nodes have drives,
-  bool bad_disks = false;    // and often crash, and start from copies of any node's.
-  bool managed = false;      // Objects expire, and the namespace is listed and cleared.
+  bool network = false;       // Links flap, the pool splits in two, and reads of the ledger are lost.
+  bool drift = false;         // Clocks are as far apart as leases allow.
+  bool long_faults = false;   // Of up to 12 minutes.
+  bool for_good = false;      // Some servers never return.
+  bool one_fault = false;     // And then every read of a survivor must succeed.
+  bool disks = false;         // Nodes have drives,
+  bool bad_disks = false;     // and often crash, and start from copies of any node's.
+  bool managed = false;       // Objects expire, and the namespace is listed and cleared.
+  bool lost_ledgers = false;  // The ledger is often wiped, or restored with no `init --replace`.
 };
 
 inline constexpr uint64_t kFirstHardSeed = 10'000'000;
 inline constexpr uint64_t kFirstSeedWithDisks = 20'000'000;
 inline constexpr uint64_t kFirstSeedWithBadDisks = 25'000'000;
 inline constexpr uint64_t kFirstManagedSeed = 40'000'000;
+inline constexpr uint64_t kFirstSeedWithLostLedgers = 50'000'000;
 
 inline Variant VariantOf(uint64_t seed) {
+  if (seed >= kFirstSeedWithLostLedgers) {
+    constexpr std::array<uint64_t, 5> kLike = {0, 0, 0, kFirstManagedSeed, kFirstSeedWithBadDisks};
+    Variant variant =
+        VariantOf(kLike[seed % kLike.size()] + (seed - kFirstSeedWithLostLedgers) / kLike.size());
+    variant.lost_ledgers = true;
+    return variant;
+  }
   if (seed >= kFirstManagedSeed) {
     constexpr std::array<uint64_t, 5> kLike = {0, kFirstHardSeed, 0, kFirstHardSeed, kFirstSeedWithDisks};
     Variant variant = VariantOf(kLike[seed % kLike.size()] + (seed - kFirstManagedSeed) / kLike.size());

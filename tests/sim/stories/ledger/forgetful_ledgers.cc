@@ -318,6 +318,22 @@ TEST_P(ForgetfulLedger, AnInventoryThatTakesOverAMinuteCostsNoObject) {
 
 // The puts leave tombstones for nodes that nobody can name, and the second repair has all of those.
 TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded) {
+  Begin({.nodes = 5, .metas = 1, .shards = 1});  // An owner vouches only if the shard comes back to it.
+  for (const char* key : {"kept", "removed"}) Put(key, /*replicas=*/5);
+  for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
+  for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
+  sim->ReplaceLedger({});
+  sim->RunFor(30s);
+  EXPECT_TRUE(Put("new").yes);
+  EXPECT_TRUE(Remove("removed").ok());
+  Heal();
+  sim->RunFor(25s);
+  EXPECT_CODE(Read("kept", 1), kOk);
+  EXPECT_CODE(Read("new", 1), kOk);
+  EXPECT_CODE(Read("removed", 1), kMiss);
+}
+
+TEST_P(ForgetfulLedger, TheyKeepItForAnOperatorIfNoServerThatSawTheWipeIsLeft) {
   Begin({.nodes = 5, .shards = 1});
   for (const char* key : {"kept", "removed"}) Put(key, /*replicas=*/5);
   for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);

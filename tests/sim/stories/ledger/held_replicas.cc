@@ -77,6 +77,15 @@ class HeldReplicas : public Story {
 
 INSTANTIATE_TEST_SUITE_P(, HeldReplicas, testing::Range(1, 5), testing::PrintToStringParamName());
 
+TEST_P(HeldReplicas, AreMissesWhileTheirNodeRestartsAndAreHeldAfterwards) {
+  BeginWithAHolder();
+  sim->StopToRestart(*sleeper);
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k"), kMiss);
+  sim->Resume(*sleeper);
+  ExpectHeld(version);
+}
+
 TEST_P(HeldReplicas, AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();

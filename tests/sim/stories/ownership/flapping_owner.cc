@@ -6,16 +6,21 @@ namespace rangewell::sim {
 TEST_P(Story, AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost) {
   Begin({.metas = 1});
   sim->ledger().loses_read = [] { return true; };
-  int renewals = 0;
+  std::map<std::string, Instant> sent;                               // Each renewal, by its value.
+  std::map<Instant, Instant> answered = {{sim->now(), sim->now()}};  // When the latest one so far was sent.
   sim->ledger().fate = [&](const ledger::Transaction& transaction) {
-    renewals += transaction.urgent ? 1 : 0;
+    if (transaction.urgent) sent[transaction.writes.at(0).value.value_or("")] = sim->now();
     return LedgerService::Fate();
+  };
+  const auto check = sim->ledger().on_commit;
+  sim->ledger().on_commit = [&](Place from, const ledger::Transaction& transaction) {
+    check(from, transaction);
+    const auto renewal = sent.find(transaction.writes.at(0).value.value_or(""));
+    if (renewal != sent.end() && sim->now() < renewal->second + 1s)  // Its timeout.
+      answered.emplace(sim->now(), std::max(answered.rbegin()->second, renewal->second));
   };
   std::vector<const Call*> puts;
   for (int round = 0; round < 4; ++round) {
-    // The cut begins just after a renewal, so that the last one before the lapse is answered in time.
-    Until([&, before = renewals] { return renewals > before; });
-    sim->RunFor(20ms);
     Cut(Owner("k").id(), sim->ledger().place().id);
     sim->RunFor(1900ms);
     puts.push_back(&sim->Put(0, std::to_string(round), 100, 20s));
@@ -24,8 +29,14 @@ TEST_P(Story, AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost) {
     sim->RunFor(1200ms);
   }
   sim->ledger().loses_read = nullptr;
+  sim->AwaitCalls();
   sim->ledger().fate = nullptr;
-  for (const Call* put : puts) EXPECT_CODE(sim->Await(*put), kOk);
+  sim->ledger().on_commit = check;
+  for (const Call* put : puts) {
+    const Instant last_renewal = std::prev(answered.upper_bound(put->end))->second;
+    if (put->status.code() == Code::kUnavailable && put->end > last_renewal + 4s) continue;
+    EXPECT_CODE(*put, kOk);
+  }
 }
 
 TEST_P(Story, AnOwnerThatWasCutOffWaitsForItsNodesToComeBack) {

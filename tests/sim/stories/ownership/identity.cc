@@ -283,6 +283,7 @@ TEST_P(Identity, ANodeWhoseCloneHasPassedForItsRestartHoldsItsObjects) {
   sim->RunFor(15s);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({}), sim->RunFor(20s);
 
+  original.ousted = true;
   sim->Resume(original);
   Until([&] { return original.node->store().leases().CoverAll(original.process->Now()); });
   EXPECT_FALSE(original.Holds(removed));

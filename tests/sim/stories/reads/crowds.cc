@@ -32,7 +32,8 @@ Program* FirstRelay(Simulation& sim, const Version& version) {
 
 // One that was opened for heat gives way to the readers, so it may get its first part only after them.
 Program* AwaitFirstRelay(Simulation& sim, const Version& version) {
-  if (FirstRelay(sim, version) == nullptr)
+  const auto has_opened = [&](const Program& node) { return node.RelayOf(version) != nullptr; };
+  if (FirstRelay(sim, version) == nullptr && std::ranges::any_of(sim.nodes(), has_opened))
     sim.RunUntil([&] { return FirstRelay(sim, version) != nullptr; }, 500ms);
   return FirstRelay(sim, version);
 }
