@@ -8,7 +8,7 @@
 
 | Seeds | Cause | Fix, and its story |
 | --- | --- | --- |
-| 1966, 4006655, 13005733, 13008955, 15010534, 15015601, 15020641, 15023877 | The set grew again after a shed. A holder had returned, or a drain's copy was finished when its source seemed to stay. The next absence or drain was then repaired | Open: the fix was undone, as below |
+| 1966, 4006655, 13005733, 13008955, 15010534, 15015601, 15020641, 15023877 | The set grew again after a shed. A holder had returned, or a drain's copy was finished when its source seemed to stay. The next absence or drain was then repaired | The first fix was undone. [A narrower one](#a-narrower-fix-and-two-more-causes) covers most |
 | 13005098, 14001462 | A put replaced a dead holder, and the newcomer shed while the dead one still had its place | A put that completes makes its holders the set. `ForTheEvictionOfAReplicaThatAPutWroteInPlaceOfALostOne` |
 | 23002814 | A restart took the set from the disk, as it was before the shed | Kept memory has the sets that have shrunk. `AfterARestartOfANodeThatHasTheOtherReplicaOnItsDisk` |
 | 13001185 | A copy that was committed twice kept its failed mark | Being held always clears it. No story: four tries did not reach it |
@@ -31,10 +31,24 @@ For the first row, only a put could make a set larger. A tester, a model, showed
 - A disk has the set as it was saved. After a cancelled drain and a graceful restart, the drained node was taken to have evicted its replicas.
 - A node reports only the last 1,024 replicas of a held drive. A new owner took the others for evicted.
 
-Each time, a later drain left 1,983 of 4,000 objects with one replica. That is worse than a needless copy, so a holder can rejoin again, and both scripts show no harm. The sets still shrink for a while, and no story has those two cases.
-`ButThereStillIsOneForAHolderThatWasReplacedAndComesAndGoesAgain` shows the needless repair.
+Each time, a later drain left 1,983 of 4,000 objects with one replica. That is worse than a needless copy, so a holder can rejoin again, and both scripts show no harm. Both shrinkings [have since been fixed](many-losses-pass-for-evictions.md).
+
+## A narrower fix, and two more causes
+
+Another fixer, a model, read the seeds that still failed. Each rule was then switched off and on in one binary.
+
+| Seeds | Cause | Fix, and its story |
+| --- | --- | --- |
+| 20304368 | A drained node came back from its disk, and the set grew again after a shed | The owner counts the evictions that members report, and the set never grows over those. `ForAHolderThatWasReplacedAndComesAndGoesAgain` |
+| 10300755 | The owner died as a drain's copy was made. The next one took that copy for a further member, in the middle of the draining node's inventory | A set grows for a holder only to the size of that holder's own. `ForADrainWhoseOwnerDiesAsTheCopyIsMade` |
+| 50000271, 50000986 | Two holders' holds ended together, and the first to list its replica was copied before the second had | A repair waits for a member whose hold is being ended. `WhenOneHolderEndsItsHoldJustBeforeTheOther` |
+| 10200820 at `38f5234e` | By the narration: a shard was handed over a second after a holder had started, which had yet to reach the new owner. The mirror knew its inventory, so its unknown run passed for a dead one | Such a run gets the usual grace. `ForAHolderWhoseRunTheNewOwnerHasYetToMeet` |
+
+Unlike the fix that was undone, the first two let a set grow again after an eviction that was only inferred.
 
 ## Still open
+
+A replaced holder that returns to a new owner still makes the set grow, since only the old one had the report. `ButThereStillIsOneIfThatHolderMeetsANewOwner` shows it.
 
 An eviction that no live process knows of looks exactly like a loss. A crash likewise brings back the set that a disk has. `ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction` shows the first. These were rejected on paper:
 

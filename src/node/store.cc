@@ -356,7 +356,7 @@ Pin Store::DemoteOrLose(Replica& replica, const Arrival& room_for) {
 Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
   if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
-    failures_.Add(replica.ToHolding(), IsFailure(why));
+    failures_.Add(replica.ToHolding(), IsFailure(why) || (draining_ && replica.published()));
   LeavePolicy(replica);
   if (replica.published()) {
     Observe(why, replica, room_for);

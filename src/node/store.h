@@ -293,7 +293,8 @@ class Store {
   std::vector<Holding> ListShard(uint32_t shard) const;
   std::vector<Holding> List() const;  // In the order of their versions.
   std::optional<Holding> Find(const Version& version) const;
-  std::vector<Holding> RecentFailures() const;  // As storage::FailureLog has them.
+  std::vector<Holding> RecentFailures() const;  // These two are as storage::FailureLog has them.
+  uint64_t EpochOfForgottenFailures() const;
 
   StoreStats stats() const;
   std::vector<NamespaceStatus> ListNamespaces() const;  // The largest. Hits are as of the last TakeUsage.

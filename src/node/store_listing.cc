@@ -73,6 +73,11 @@ bool Store::IsUnpublished(const Version& version, const std::weak_ptr<StoredObje
   return FindFilledBy(version, object.lock().get()) != nullptr;
 }
 
+uint64_t Store::EpochOfForgottenFailures() const {
+  std::lock_guard lock(mutex_);
+  return failures_.forgotten_epoch();
+}
+
 std::vector<Holding> Store::RecentFailures() const {
   std::lock_guard lock(mutex_);
   return failures_.List();

@@ -419,6 +419,12 @@ BUGS = [
     LOST_OBJECT,
     NEEDLESS_REPAIR,
     Bug(
+        "a missing repair: failures that a node has forgotten pass for evictions",
+        "src/storage/index/failure_log.cc",
+        "if (damaged) forgotten_epoch_ =",
+        "if (false) forgotten_epoch_ =",
+    ),
+    Bug(
         "a needless repair: the other holders are not told of an eviction",
         "src/meta/placement/replica_sets.cc",
         "|| members != before) TellHolders(entry, before);",

@@ -45,6 +45,7 @@ struct Copy {
   bool vacating = false;       // Its node is draining, and has been told to drop it.
   bool opening = false;        // A relay whose order waits for the standby, or is on its way.
   bool item_asked = false;     // See NodeReports::AskAbout.
+  uint8_t set_size = 0;        // Of the largest replica set that its node has shown, if any.
   uint16_t depth = 0;          // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   NodeId keeper = 0;        // Of a spare.
@@ -109,6 +110,7 @@ struct Entry {
   bool seen_together = false;  // This owner knows that all its replicas have existed at one time.
   bool described = false;      // Its origin, size and replica set are known, from its put or from a holder.
   bool holders_out_of_date = false;  // One of them may have another replica set.
+  uint8_t evictions = 0;             // Those that members have reported to this server.
 
   // The replicas that were written, less those that were evicted, which are not made good.
   size_t wanted() const { return replica_set.size(); }

@@ -69,7 +69,9 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
 
 void NodeReports::CountAsHeld(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
   catalog_.Set(entry, node, Copy::kHeld);
-  entry.CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  Copy& copy = *entry.CopyOn(node);
+  copy.role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  copy.set_size = std::max(copy.set_size, static_cast<uint8_t>(item.replica_set_size()));
   // It must know that it has been replaced before its inventory ends, or it would count against a quota.
   const Incarnation holder = catalog_.services().roster[node].incarnation();
   if (std::ranges::count(item.replica_set(), holder) > std::ranges::count(entry.replica_set, holder))

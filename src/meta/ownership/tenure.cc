@@ -105,6 +105,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.label = label;
       if (hold && !attachment.hold) attachment.emptied_in = epoch();
       attachment.hold = hold;
+      attachment.emptied_in = std::max(attachment.emptied_in, report.emptied_in());
       attachment.mark_held = report.mark_held();
       attachment.leased = attachment.state >= Attachment::kReported && report.view_held() != 0;
       attachment.view_held = std::max(attachment.view_held, report.view_held());

@@ -3,6 +3,17 @@
 #include <set>
 
 namespace rangewell::meta {
+namespace {
+
+// A replica that an inventory lacks is only taken for evicted, and a disk's set can be out of date. But a
+// reported eviction is certain, and a holder cannot have lost a place that it never knew of.
+bool MayHaveShrunkByMistake(const Entry& entry, const Copy& outsider) {
+  const size_t size = entry.replica_set.size();
+  return size + entry.evictions < entry.origin.replicas &&
+         (outsider.set_size == 0 || size < outsider.set_size);
+}
+
+}  // namespace
 
 Time GraceEnds(const NodeInfo& node) {
   return std::min(node.down_since, node.heartbeat_at + kHeartbeatInterval) + kGrace;
@@ -22,6 +33,10 @@ void ReplicaSets::Update(Entry& entry) {
   ReplicaSet& members = entry.replica_set;
   const ReplicaSet before = members;
   const auto evicted = [&](Incarnation member) { return HasEvicted(entry, member); };
+  for (const Incarnation member : members) {
+    const Copy* copy = evicted(member) ? entry.CopyOn(roster_.FindIncarnation(member)->id) : nullptr;
+    if (copy != nullptr && copy->reported_gone && entry.evictions < entry.origin.replicas) ++entry.evictions;
+  }
   members.erase(std::ranges::remove_if(members, evicted).begin(), members.end());
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
@@ -41,6 +56,7 @@ ReplicaSet ReplicaSets::RunsOf(const std::vector<NodeInfo*>& holders, size_t rep
 }
 
 void ReplicaSets::Complete(Entry& entry, const ReplicaSet& confirmed) {
+  entry.evictions = 0;  // The put has made them good.
   if (entry.phase == Entry::kLive && !std::ranges::is_permutation(confirmed, entry.replica_set))
     TellHolders(entry, std::exchange(entry.replica_set, confirmed));
 }
@@ -78,7 +94,7 @@ bool ReplicaSets::HasEvicted(const Entry& entry, Incarnation member) const {
   const NodeInfo* node = roster_.FindIncarnation(member);
   if (node == nullptr || !catalog_.attached(node->id)) return false;
   const Copy* copy = entry.CopyOn(node->id);
-  // What a node lost when it had to drop the whole shard is no eviction.
+  // What a node lost when it had to drop the whole shard, or lost more than it could name, is no eviction.
   const Attachment& attachment = catalog_.tenure().attachments()[node->id];
   if (entry.origin.stamp.epoch <= attachment.emptied_in && (copy == nullptr || !copy->reported_gone))
     return false;
@@ -120,7 +136,7 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   };
   if (const auto place = std::ranges::find_if_not(members, needed); place != members.end()) {
     *place = holder.incarnation();
-  } else if (members.size() < entry.origin.replicas) {
+  } else if (members.empty() || MayHaveShrunkByMistake(entry, *entry.CopyOn(holder.id))) {
     members.push_back(holder.incarnation());
   }
 }

@@ -589,6 +589,7 @@ void OwnerLinks::MoveIfOnlyStrangersAnswer() {
 }
 
 void OwnerLinks::Stop(Farewell farewell) {
+  shards_.NoteForgottenFailures(store_.EpochOfForgottenFailures());
   shards_.EndLeases();
   SetLeases();
   heartbeat_timer_->Cancel();
@@ -701,6 +702,7 @@ void OwnerLinks::Respond(Link& link, uint64_t id, wire::Message response) {
 
 // A loss that no stream is attached for needs no report: the next inventory will lack it.
 std::vector<OwnerLinks::Link*> OwnerLinks::SendLosses() {
+  SendReports(shards_.NoteForgottenFailures(store_.EpochOfForgottenFailures()));
   std::map<std::string, wire::Message> reports;
   for (Loss& loss : store_.TakeLosses()) {
     Link* link = LinkFor(loss.key);

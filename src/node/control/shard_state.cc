@@ -169,6 +169,7 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
   report.set_mark_held(mark_.position().term() == term_ ? mark_.position().index() : 0);
   if (label_) wire::SetStamp(report.mutable_label(), *label_);
   report.set_view_held(held_view_);
+  report.set_emptied_in(emptied_in_);
   if (hold_ && owner_knows_gaps_) *report.mutable_hold() = *hold_;
   return report;
 }
@@ -207,6 +208,11 @@ bool ShardState::HoldIfInDoubt(const wire::ShardNews& news) {
   emptied_in_ = epoch_;
   unreported_ = true;
   return true;
+}
+
+void ShardState::NoteForgottenFailures(uint64_t epoch) {
+  unreported_ |= epoch > emptied_in_;
+  emptied_in_ = std::max(emptied_in_, epoch);
 }
 
 void ShardState::EndHold() {

@@ -56,6 +56,8 @@ class ShardState {
   void EndHold();
   // Of the oldest label on the drives that take labels, if there are any.
   void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
+  // Replicas that were put in that epoch, or before, may be missing though they were not evicted.
+  void NoteForgottenFailures(uint64_t epoch);
   void EndLease() { granted_ = renewed_until_ = kLongAgo; }
 
  private:

@@ -133,6 +133,19 @@ void ShardTable::NoteLabel(const kept::Control* oldest) {
                                             : std::nullopt);
 }
 
+std::map<uint64_t, std::vector<wire::ShardReport>> ShardTable::NoteForgottenFailures(uint64_t epoch) {
+  std::map<uint64_t, std::vector<wire::ShardReport>> reports;
+  if (std::exchange(forgotten_epoch_, epoch) == epoch) return reports;
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    shard.state.NoteForgottenFailures(epoch);
+    if (shard.server == 0) continue;
+    if (auto report = shard.state.TakeProgress())
+      reports[shard.server].emplace_back(*report).set_index(index);
+  }
+  return reports;
+}
+
 void ShardTable::EndLeases() {
   for (Shard& shard : shards_) shard.state.EndLease();
 }

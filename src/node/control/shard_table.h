@@ -43,6 +43,8 @@ class ShardTable {
   wire::Vote Vote(const wire::Poll& poll) const;
   void TakeRenewal(const wire::Renewal& renewal);
   void NoteLabel(const kept::Control* oldest);  // As in DiskLabels::Hooks.
+  // As for a ShardState. Gives the reports, by server, that must go before any inventory ends.
+  std::map<uint64_t, std::vector<wire::ShardReport>> NoteForgottenFailures(uint64_t epoch);
   void EndLeases();
   std::vector<Time> LeaseEnds() const;
   std::vector<Holds::Shard> ListHolds() const;
@@ -63,6 +65,7 @@ class ShardTable {
   ShardState* AttachedTo(uint64_t server, uint32_t shard);
 
   std::vector<Shard> shards_;
+  uint64_t forgotten_epoch_ = 0;
 };
 
 }  // namespace rangewell::node

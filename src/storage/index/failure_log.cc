@@ -9,6 +9,7 @@ void FailureLog::Add(Holding failure, bool damaged) {
   if (failures.size() == kRemembered) {
     const auto oldest = counts_.find(failures.front().version);
     if (--oldest->second == 0) counts_.erase(oldest);
+    if (damaged) forgotten_epoch_ = std::max(forgotten_epoch_, failures.front().origin.stamp.epoch);
     failures.pop_front();
   }
   ++counts_[failure.version];

@@ -27,6 +27,24 @@ class NoRepair : public Story {
     }
   }
 
+  // Gives the one that was replaced, which is paused.
+  Program& ReplaceOneHolderAndEvictAnother() {
+    Begin();
+    Put("k");
+    Program &replaced = *Holders("k")[0], &evicting = *Holders("k")[1];
+    MakeAbsent(replaced);
+    EXPECT_EQ(repaired.size(), 1U);
+    Evict(evicting);
+    sim->RunFor(2s);
+    return replaced;
+  }
+
+  void ComeAndGo(Program& node) {
+    sim->Resume(node);
+    sim->RunFor(5s);
+    sim->Pause(node);
+  }
+
   // All that it has in memory.
   static void Evict(Program& node) {
     while (!node.node->store().Trim(MarkOfNamespace(kNamespace), UINT64_MAX, 1)) continue;
@@ -43,22 +61,73 @@ class NoRepair : public Story {
 
 INSTANTIATE_TEST_SUITE_P(, NoRepair, testing::Range(1, 5), testing::PrintToStringParamName());
 
-// A known issue. It rejoins the set, which may have shrunk by mistake.
-TEST_P(NoRepair, ButThereStillIsOneForAHolderThatWasReplacedAndComesAndGoesAgain) {
-  Begin();
-  Put("k");
-  Program &flapping = *Holders("k")[0], &evicting = *Holders("k")[1];
-  MakeAbsent(flapping);
-  ASSERT_EQ(repaired.size(), 1U);
-  Evict(evicting);
-  sim->RunFor(2s);
-  sim->Resume(flapping);
-  sim->RunFor(5s);
-  sim->Pause(flapping);
+TEST_P(NoRepair, ForAHolderThatWasReplacedAndComesAndGoesAgain) {
+  ComeAndGo(ReplaceOneHolderAndEvictAnother());
+  ExpectNoMoreRepairs();
+}
+
+// A known issue. To the new owner, the set may have shrunk by mistake.
+TEST_P(NoRepair, ButThereStillIsOneIfThatHolderMeetsANewOwner) {
+  Program& flapping = ReplaceOneHolderAndEvictAnother();
+  RestartMetas();
+  sim->RunFor(15s);
+  ComeAndGo(flapping);
   repaired.clear();
   sim->RunFor(20s);
   EXPECT_EQ(repaired.size(), 1U);
-  sim.reset();
+}
+
+// The inventory that shows the copy ends in the middle of the draining node's.
+TEST_P(NoRepair, ForADrainWhoseOwnerDiesAsTheCopyIsMade) {
+  Begin();
+  Put("k");
+  Evict(*Holders("k")[0]);
+  sim->RunFor(2s);
+  Program& draining = *Holders("k").at(0);
+  sim->Drain(0, draining, 1s, [](const Status&) {});
+  Until([&] { return !repaired.empty(); });
+  RestartMetas();
+  for (const Program* holder : Holders("k")) {
+    for (const Program& meta : sim->metas())
+      Slow(holder->id(), meta.id(), holder == &draining ? 300ms : 200ms);
+  }
+  ExpectNoMoreRepairs();
+  EXPECT_EQ(draining.node->stats().replicas, 0U);
+}
+
+TEST_P(NoRepair, WhenOneHolderEndsItsHoldJustBeforeTheOther) {
+  Begin();
+  Put("k");
+  const std::vector<Program*> holders = Holders("k");
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  for (Program& node : sim->nodes()) {
+    if (std::ranges::count(holders, &node) == 0) Restart(node);
+  }
+  sim->ReplaceLedger({});
+  RestartMetas(12s);
+  sim->RunFor(40s);
+  for (const Program& meta : sim->metas()) Slow(meta.id(), holders[0]->id(), 400ms);
+  AcceptTheRiskFor("k");
+  sim->RunFor(5s);
+  EXPECT_TRUE(repaired.empty());
+  EXPECT_EQ(Holders("k"), holders);
+}
+
+TEST_P(NoRepair, ForAHolderWhoseRunTheNewOwnerHasYetToMeet) {
+  Begin();
+  Program &late = sim->nodes()[0], &owner = Owner("k");  // Client 0 writes to it.
+  sim->Kill(late);
+  sim->RunFor(15s);
+  Cut(late, Standby("k"));
+  sim->Start(late);
+  sim->RunFor(1500ms);
+  Put("k");
+  ASSERT_TRUE(late.Holds(Latest("k").version));
+  sim->Leave(owner);
+  sim->RunFor(1500ms);
+  Heal();
+  sim->RunFor(10s);
+  EXPECT_TRUE(repaired.empty());
 }
 
 TEST_P(NoRepair, ForTheEvictionOfAReplicaThatAPutWroteInPlaceOfALostOne) {
