@@ -440,10 +440,13 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
 }
 
 // A node on a clone of a running machine has the original's seat, and would prove that one dead. So a new run
-// that comes from another host waits until it has answered at its address.
+// that comes from another host waits until it has answered at its address. And a kernel closes the streams of
+// a run that has ended, so unless that was seen, any new run waits for that one's lease.
 bool Server::MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node) {
-  if (heartbeat.incarnation() == node.incarnation() || peer.host == node.host || peer.answered == true)
-    return false;
+  if (heartbeat.incarnation() == node.incarnation()) return false;
+  const bool fell_silent = node.stream != 0 && node.down_since >= node.heartbeat_at + kSilenceLimit;
+  if (node.up() || (fell_silent && loop_.Now() < node.heartbeat_at + kLeaseWait)) return true;
+  if (peer.host == node.host || peer.answered == true) return false;
   if (peer.question) return true;
   peer.question = address_checks_.Identify(
       node, heartbeat.incarnation(), [&peer, address = node.address()](bool answered) {
@@ -500,6 +503,7 @@ void Server::SendHeartbeat(uint64_t peer) {
   reply.set_node_clock_ns(to.node_clock_ns.value_or(0));
   reply.set_unix_ms(loop_.UnixTime() / 1ms);
   reply.set_nodes(static_cast<uint32_t>(membership_->nodes_of_pool()));
+  reply.set_saw_pool_begin(membership_->saw_pool_begin());
   reply.set_nodes_served(static_cast<uint32_t>(membership_->nodes_served()));
   if (const NodeInfo* node = to.node; node != nullptr && !reception_.IsStranger(peer, map)) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);

@@ -30,6 +30,7 @@ struct Config {
   // journal/shared-memory.md for the gain, and journal/bugs/old-slabs-kept.md for the risk.
   bool share_memory = false;
   storage::DiskOptions disks = {};    // For what memory evicts.
+  size_t missing_drives = 0;          // Those that it was told to use, and has started without.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
   ReplicaObserver observer = {};

@@ -166,6 +166,7 @@ Status RunNode(const NodeOptions& options) {
   }
 
   const auto disks = options.skip_missing_disks ? storage::WithoutMissing(options.disks) : options.disks;
+  config.missing_drives = options.disks.size() - disks.size();
   for (auto& drive : storage::OpenDrives(disks, options.disk_size, kOpeningLimit)) {
     if (!drive.ok()) return drive.status();
     config.disks.drives.push_back(std::move(*drive));

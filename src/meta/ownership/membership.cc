@@ -204,10 +204,17 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   revision_ = std::max(revision_, page.revision);
   if (!QuotasAreInDoubt(map_)) quotas_known_at_ = loop_.Now();
   WatchRenewals(page);
-  if (const auto wiped = WipedPool()) return Found(stored, *wiped, Ground::kWiped);
+  if (IsProvisional() && !swapping_) pool_seen_beginning_ = map_.pool_id();
+  if (const auto wiped = WipedPool()) {
+    if (reception_.of_others == 0 && !swapping_) pool_seen_beginning_ = wiped->id;
+    return Found(stored, *wiped, Ground::kWiped);
+  }
   // The ledger has been restored to before `init --replace`.
-  if (reception_.successor && reception_.successor->generation > map_.generation())
-    return Found(stored, *reception_.successor, Ground::kWiped);
+  const bool seen =
+      reception_.orphaned && succession_seen_ == std::pair(map_.pool_id(), reception_.orphaned->id);
+  const auto& successor = seen ? reception_.orphaned : reception_.successor;
+  if (successor && successor->generation > map_.generation())
+    return Found(stored, *successor, Ground::kWiped);
   Amend(stored);
 }
 
@@ -223,11 +230,15 @@ void Membership::Found(const StoredMap& stored, const Identity& pool, Ground gro
   Swap(Founding(stored, pool, ground, loop_.Random() | 1));
 }
 
+bool Membership::AwaitsLedgerOfDisks() const {
+  return disks_since_ != kNever && loop_.Now() < disks_since_ + kAwaitLedgerOfDisksFor;
+}
+
 // If a server has founded this pool in an empty ledger, and the nodes show that the ledger had been wiped.
 std::optional<Identity> Membership::WipedPool() const {
   if (!IsProvisional() || loop_.Now() < pool_first_seen_ + kGatherNodesFor) return std::nullopt;
   if (reception_.of_others > 0) return reception_.orphaned;
-  if (loop_.Now() - kAwaitLedgerOfDisksFor < disks_since_) return std::nullopt;
+  if (!reception_.on_disks || AwaitsLedgerOfDisks()) return std::nullopt;
   // A disk does not show that its pool is dead. With that pool's id, this one would pass for it.
   return Identity{loop_.Random() | 1, 0, reception_.on_disks->shards};
 }
@@ -235,8 +246,9 @@ std::optional<Identity> Membership::WipedPool() const {
 // A pool that nobody ordered must not begin while any node may need its ledger, however few such nodes are.
 bool Membership::MaySettle(const wire::PoolMap& next) const {
   if (loop_.Now() - pool_first_seen_ < kTakeoverWait + kLeaseWait || !reception_.welcome()) return false;
-  return !IsProvisional() || (loop_.Now() - kGatherNodesFor >= welcome_since_ && !reception_.disputed() &&
-                              std::ranges::none_of(next.members(), &wire::Member::disputes));
+  return !IsProvisional() ||
+         (loop_.Now() - kGatherNodesFor >= welcome_since_ && !reception_.disputed() &&
+          !AwaitsLedgerOfDisks() && std::ranges::none_of(next.members(), &wire::Member::disputes));
 }
 
 // A server that is gone told its nodes of any later revision. One that has started since cannot have heard.
@@ -259,6 +271,7 @@ void Membership::DistrustLedger() {
   spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
   distrusted_at_ = loop_.Now();
   restores_.Lost(map_, /*served=*/!logged_.empty());
+  if (pool_seen_beginning_ == map_.pool_id()) pool_seen_beginning_ = 0;
   map_.Clear();
   revision_ = 0;
   only_dozed_ = false;
@@ -309,7 +322,8 @@ void Membership::set_nodes_up(size_t count) {
 void Membership::set_reception(Reception::Count count) {
   const bool was_disowned = std::exchange(reception_, std::move(count)).disowned();
   welcome_since_ = reception_.welcome() ? std::min(welcome_since_, loop_.Now()) : kNever;
-  disks_since_ = reception_.on_disks ? std::min(disks_since_, loop_.Now()) : kNever;
+  disks_since_ =
+      reception_.on_disks || reception_.lacking_drives > 0 ? std::min(disks_since_, loop_.Now()) : kNever;
   proven_ = (proven_ || reception_.welcome()) && !disowned();
   has_served_ &= !disowned();
   if (!was_disowned && disowned()) {
@@ -383,6 +397,8 @@ void Membership::Adopt(wire::PoolMap map) {
   }
   if (map.settled() && std::ranges::none_of(map.shards(), &wire::PoolMap::Shard::logged))
     listening_since_ = kLongAgo;
+  if (wire::IsOrdered(map) && map.generation() > last_pool_.generation())
+    succession_seen_ = {last_pool_.pool_id(), map.pool_id()};
   if (map.settled() || map.generation() > 0) last_pool_ = map;
   WarnOfChanges(map_, map);
   // Its shards' logs must be judged again.
@@ -547,7 +563,8 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   if (self->disputes() && loop_.Now() >= std::max(next_complaint_, pool_first_seen_ + 2 * kGatherNodesFor)) {
     next_complaint_ = loop_.Now() + kComplainEvery;
     spdlog::error(
-        "this ledger was empty, but nodes have an earlier pool's objects, so nothing is served yet. If that "
+        "this ledger was empty, but nodes have an earlier pool's objects, or can read none of their disks, "
+        "so nothing is served yet. If that "
         "pool's ledger still exists, mend --ledger or mount its volume. Otherwise give this ledger to every "
         "meta server of that pool, or run `rangewell init --replace` to give its objects up");
   }

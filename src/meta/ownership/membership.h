@@ -94,6 +94,9 @@ class Membership {
   void set_reception(Reception::Count count);
   size_t nodes_of_pool() const { return reception_.joined + reception_.rivals; }
   size_t nodes_served() const { return has_served_ ? reception_.joined : 0; }
+  bool saw_pool_begin() const {
+    return has_served_ && map_.settled() && map_.pool_id() == pool_seen_beginning_;
+  }
   size_t nodes_kept_out() const { return reception_.refusing; }
   bool disowned() const { return reception_.disowned(); }
   // Until the nodes have borne it out, its ledger may be an old one.
@@ -146,6 +149,7 @@ class Membership {
   void Found(const StoredMap& stored);
   void Found(const StoredMap& stored, const Identity& pool, Ground ground);
   bool IsProvisional() const { return !map_.settled() && map_.generation() == 0; }
+  bool AwaitsLedgerOfDisks() const;
   std::optional<Identity> WipedPool() const;
   bool NodesVouchForQuotas(const wire::PoolMap& restored) const;
   bool MaySettle(const wire::PoolMap& next) const;
@@ -180,7 +184,9 @@ class Membership {
   size_t nodes_up_ = 0;
   Reception::Count reception_;
   Time welcome_since_ = kNever;
-  Time disks_since_ = kNever;  // Nodes have had another pool's disks ever since.
+  Time disks_since_ = kNever;  // Nodes have had disks that may be another pool's ever since.
+  uint64_t pool_seen_beginning_ = 0;
+  std::pair<uint64_t, uint64_t> succession_seen_;  // A pool, and the one that an operator put in its place.
   bool proven_ = false;
   bool has_served_ = false;
   std::set<uint32_t> logged_;

@@ -29,7 +29,9 @@ bool Reception::Note(uint64_t peer, const wire::NodeHeartbeat& heartbeat) {
                  heartbeat.orphaned() && CouldBeFounded({.shards = heartbeat.shard_count()}),
                  heartbeat.stranger(),
                  heartbeat.stance_to(),
-                 heartbeat.stance()};
+                 heartbeat.stance(),
+                 heartbeat.unread_drives() > 0,
+                 heartbeat.all_drives_unread()};
   if (const auto known = peers_.find(peer); known != peers_.end() && known->second == now) return false;
   Forget(peer);
   ++alike_[peers_[peer] = now];
@@ -42,6 +44,13 @@ bool Reception::Forget(uint64_t peer) {
   return !known.empty();
 }
 
+void Reception::CountWilling(const Peer& peer, bool own, size_t nodes, Count& count) {
+  (own ? count.joined : count.willing) += nodes;
+  if (own) return;
+  count.lacking_drives += peer.lacks_drives ? nodes : 0;
+  count.lacking_all_drives += peer.lacks_all_drives ? nodes : 0;
+}
+
 Reception::Count Reception::Of(const wire::PoolMap& map) const {
   Count count;
   if (map.pool_id() == 0) return count;
@@ -49,7 +58,7 @@ Reception::Count Reception::Of(const wire::PoolMap& map) const {
   for (const auto& [peer, nodes] : alike_) {
     const bool own = peer.pool.id == map.pool_id();
     const wire::NodeHeartbeat::Stance stance = peer.StanceTo(map);
-    if (stance == wire::NodeHeartbeat::WILLING) (own ? count.joined : count.willing) += nodes;
+    if (stance == wire::NodeHeartbeat::WILLING) CountWilling(peer, own, nodes, count);
     const bool later = stance == wire::NodeHeartbeat::SUPERSEDES || stance == wire::NodeHeartbeat::HAS_LEFT;
     if (stance == wire::NodeHeartbeat::REFUSES || later) (own ? count.rivals : count.refusing) += nodes;
     count.later += later ? nodes : 0;

@@ -25,9 +25,14 @@ class Reception {
     std::optional<Identity> successor;  // A pool for which a node has left this one.
     size_t of_others = 0;               // Of any other pool that they have not seen alive beside this one.
     std::optional<Identity> on_disks;   // The other pool whose replicas most of those without one have found.
+    size_t lacking_drives = 0;          // Those of the willing that have a drive which they have not read,
+    size_t lacking_all_drives = 0;      // and no other.
 
-    // This ledger may have been theirs, or be in the place of theirs by mistake.
-    bool disputed() const { return of_others > 0 || on_disks; }
+    // This ledger may have been theirs, or be in the place of theirs by mistake. If all the drives are away
+    // too, nothing could note a new pool's changes for them.
+    bool disputed() const {
+      return of_others > 0 || on_disks || (willing > 0 && lacking_all_drives == willing);
+    }
 
     // This server's answers would be wrong for the clients of the nodes.
     bool disowned() const {
@@ -53,10 +58,14 @@ class Reception {
     bool stranger = false;
     uint64_t stance_to = 0;
     wire::NodeHeartbeat::Stance stance = wire::NodeHeartbeat::UNDECIDED;
+    bool lacks_drives = false;
+    bool lacks_all_drives = false;
 
     auto operator<=>(const Peer&) const = default;
     wire::NodeHeartbeat::Stance StanceTo(const wire::PoolMap& map) const;
   };
+
+  static void CountWilling(const Peer& peer, bool own, size_t nodes, Count& count);
 
   std::unordered_map<uint64_t, Peer> peers_;
   std::map<Peer, size_t> alike_;  // How many of them say each thing.

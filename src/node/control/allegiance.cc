@@ -73,13 +73,18 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
   if (heartbeat.pool_id() == pool_id_) answered_at_ = now;
   if (heartbeat.pool_id() != pool_id_) {
     if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
-    others_.try_emplace(heartbeat.pool_id(), OtherPool{now}).first->second.servers.insert(address);
+    OtherPool& other = others_.try_emplace(heartbeat.pool_id(), OtherPool{now}).first->second;
+    other.servers.insert(address);
+    other.began_later |= heartbeat.saw_pool_begin() && heartbeat.confirmed_for_us() > 0;
   } else if (heartbeat.confirmed_for_us() > 0) {
+    const uint64_t founding = founding_;
     if (!IsOutranked(heartbeat.member(), now)) NoteLedger(heartbeat);
-    // A pool whose servers have all gone over to this one is not alive beside it.
+    // A pool whose servers have all gone over to this one is not alive beside it. Nor need one be in whose
+    // place this one has just been founded again.
     for (auto& [id, other] : others_) other.servers.erase(address);
-    std::erase_if(others_,
-                  [](const auto& other) { return other.second.servers.empty() && !other.second.stranger; });
+    std::erase_if(others_, [&](const auto& other) {
+      return (other.second.servers.empty() || founding != founding_) && !other.second.stranger;
+    });
     WasAlive(asked);
   }
 }
@@ -104,8 +109,8 @@ Allegiance::Stance Allegiance::StanceTo(const wire::MetaHeartbeat& heartbeat, bo
     return now < alive_at_ + kOverAfter ? wire::NodeHeartbeat::UNDECIDED : wire::NodeHeartbeat::WILLING;
   if (heartbeat.generation() >= generation_ || !IsOrphanTo(heartbeat, now))
     return wire::NodeHeartbeat::REFUSES;
-  return left_.contains(heartbeat.pool_id()) ? wire::NodeHeartbeat::HAS_LEFT
-                                             : wire::NodeHeartbeat::SUPERSEDES;
+  if (left_.contains(heartbeat.pool_id())) return wire::NodeHeartbeat::HAS_LEFT;
+  return other->second.began_later ? wire::NodeHeartbeat::REFUSES : wire::NodeHeartbeat::SUPERSEDES;
 }
 
 // One that has just joined, or been expelled, is missing from only one of the two maps.

@@ -55,6 +55,8 @@ class Allegiance {
     Time first_heard;
     bool stranger = false;
     std::set<std::string> servers = {};
+    bool began_later =
+        false;  // It has served in a ledger that was empty, so it is no backup of an earlier pool.
   };
   // Of the servers that share a ledger.
   struct Following {

@@ -95,6 +95,7 @@ class OwnerLinks {
   std::vector<Link*> SendLosses();  // Says to whom.
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
+  bool WasMovedTo(const Link& link) const;  // With kept memory, to a server that has no tie to its pool.
   bool IsEmpty() const;
   void DropEverything();
   void MoveIfOnlyStrangersAnswer();

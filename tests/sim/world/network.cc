@@ -45,7 +45,8 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(Process& process, const st
 std::unique_ptr<io::Stream> Network::Connect(Process& process, const std::string& address) {
   auto socket = std::make_shared<Socket>(process, *this);
   if (blackholed.contains(address)) return MakeStream(socket);
-  if (const auto port = ports_.find(address); port != ports_.end() && !firewalled.contains(address)) {
+  if (const auto port = ports_.find(rerouted.contains(address) ? rerouted.at(address) : address);
+      port != ports_.end() && !firewalled.contains(address)) {
     Send(process.place(), port->second.process->place(), 0, [=, this] { Accept(socket, port->second); });
   } else {
     scheduler_.After(options_.latency, [socket] { socket->Break("connection refused"); });

@@ -72,7 +72,8 @@ class Network {
 
   // Addresses to which new connections are refused. Those that are open go on.
   std::set<std::string> firewalled;
-  std::set<std::string> blackholed;  // The same, but they get no answer.
+  std::map<std::string, std::string> rerouted;  // New connections to one address reach the other.
+  std::set<std::string> blackholed;             // The same, but they get no answer.
   // From one place to another, a segment of more than a packet is lost for good, and so is all that follows
   // it.
   std::set<std::pair<int, int>> narrow;
