@@ -123,7 +123,7 @@ def late_restart(pool: Cluster, rng: Random) -> None:
         pool.writer.probe("rebuilt_in_time", "objects with one replica after 80 s", 0, short("node0"))
         replace(keys[40:80])
     settle(pool, client)
-    with pool.fault("lost_changes", ["node1"], ["D18"]):
+    with pool.fault("forget", ["node1"], ["D18"]):
         with pool.restarted("node1"):
             replace(keys[80:120])
             sleep(2)
