@@ -175,8 +175,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
 - [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
 - [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
+- [hurried-reads-refused-puts.md](bugs/hurried-reads-refused-puts.md): Reads with a few milliseconds had patient puts refused
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
+- [late-news-of-a-restart.md](bugs/late-news-of-a-restart.md): A read did not wait for its only holder, whose restart was not yet known
 - [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements (open)
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk

@@ -20,7 +20,21 @@ Before the last fix, 3 of 500 seeds failed. In one of the other two, a flapping 
 
 **The cost.** While a shard has no named standby, each commit is one more message from each holder to each other meta server.
 
-## Still open
+## When no server has an index
 
-An owner dies, and its standby stops or dies within the next 2 s. No running server has an index, even if the first is back, so lookups fail until a cold takeover ends. Letting the restarted server mirror early does not help, since no owner feeds it.
-It would have to copy from the standby, or take inventories without owning the shard. `ALookupStillFailsIfTheStandbyGoesBeforeItHasTakenOver` shows it, and for that reason the troubles of `EveryReadSucceeds` begin at least 3 s apart.
+An owner died, and its standby stopped or died within the next 2 s. No running server had an index, so lookups failed until a cold takeover ended. Letting the restarted server mirror early did not help, since no owner feeds it.
+The audit's failures "just after all meta servers have restarted" look the same: in those at `83f8473` and `0f8670e`, and in `chaos` at `3799917`, an owner failed soon after a restart of all, when its standby can hardly have had a mirror. That is inferred from their faults and errors.
+
+**The fix** covers every way of having no index: the server asks the nodes about the key (`meta/index/canvass`), and suggests those that answer. That is as safe as a stale placement. A client asks the third server too if the standby is silent, and asks again within a round.
+The question is the clients' `Lookup`, which a node of `217af9ec` ignores.
+
+| Option | Outcome |
+| --- | --- |
+| Copy the index from the standby | Rejected on paper: no help if both fail together |
+| Take inventories without owning the shard | Rejected on paper: it doubles the work of a cold takeover, just before it |
+| Ask the nodes about every key that a mirror lacks | Rejected on paper: every ordinary failover would then broadcast its misses. A mirror from the last 3 s is believed |
+| An index of keys in each node | Not built: it costs memory for every replica. The node passes over the shard |
+
+**Tests.** The four stories `ALookupSucceeds...`. `EveryReadSucceeds` no longer keeps its troubles 3 s apart.
+
+**The cost, and the limits.** At most 2,000 messages a second from a server, and about 800,000 replicas looked at a second by a node, for each server that asks. Neither was measured. Lookups beyond that pace still wait for the takeover, as do those of a node whose lease has ended, and `fail_fast` does not wait for the nodes' answer.

@@ -234,9 +234,13 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
   if (placement.answer() != wire::RETRY && !unheard) return;
 
   const Index* own = shard != nullptr ? shard->tenure().index().get() : nullptr;
+  Standby& standby = services_.standby;
+  const auto nodes_know = [&] {
+    return ForKey(wanted.key()) == nullptr && standby.AskNodes(index, wanted.key(), placement);
+  };
   if (own != nullptr && own->Find(wanted.key()) != nullptr
           ? own->Suggest(wanted.key(), services_.roster, placement)
-          : services_.standby.Lookup(index, wanted.key(), placement)) {
+          : nodes_know() || standby.Lookup(index, wanted.key(), placement)) {
     ++services_.stats.standby_answers;
   } else if (membership_.ledger_lost()) {
     placement.set_answer(wire::NO_LEDGER);

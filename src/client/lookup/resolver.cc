@@ -1,5 +1,6 @@
 #include "client/lookup/resolver.h"
 
+#include "client/lookup/late_news.h"
 #include "wire/fields.h"
 
 namespace rangewell::client {
@@ -9,6 +10,7 @@ constexpr Duration kGatherRenewalsFor = 100ms;
 constexpr Duration kManifestTimeout = 500ms;
 constexpr int kMaxManifestDoublings = 3;
 constexpr Duration kRefusalTimeout = 250ms;
+constexpr Duration kAskAroundEvery = 125ms;
 constexpr Duration kSpreadTimeout = 500ms;
 // Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
 constexpr Duration kWaitOutUnavailableFor = 100ms;
@@ -111,10 +113,28 @@ void Resolver::Hedge(Entry& entry, bool alone) {
     router_.AskOutsiders();
   }
   AskStandby(entry);
-  if (!search.fail_fast && !alone) return;
+  if (!search.fail_fast && !alone)
+    return search.timer->Set(loop_.Now() + kAskAroundEvery, [this, &entry] { AskAround(entry); });
   search.timer->Set(loop_.Now() + batcher_.HedgeDelay(), [this, &entry] {
     entry.second.fail_fast ? GiveUpIfAllSilent(entry) : Hedge(entry, /*alone=*/true);
   });
+}
+
+// A silent server makes the round last. Meanwhile a server that has no index can ask the nodes, and have
+// their answer for the next time. Such lookups do not prolong the round.
+void Resolver::AskAround(Entry& entry) {
+  const Time now = loop_.Now();
+  const auto silent = [&](const wire::Caller* server) {
+    return server == nullptr || server->silent_since() <= now - kAskAroundEvery / 2;
+  };
+  const Router::Route route = router_.RouteFor(entry.first);
+  wire::Caller* other = silent(route.standby) ? route.former_standby : route.standby;
+  if (other != nullptr && silent(entry.second.owner)) {
+    Ask(entry, *other, /*awaited=*/false);
+  } else if (route.standby != nullptr && silent(route.standby) && !silent(entry.second.owner)) {
+    Ask(entry, *entry.second.owner, /*awaited=*/false);  // It may have restarted.
+  }
+  entry.second.timer->Set(now + kAskAroundEvery, [this, &entry] { AskAround(entry); });
 }
 
 // Servers that have already let a lookup time out are still asked, in case they are back, but not waited for.
@@ -129,18 +149,19 @@ void Resolver::GiveUpIfAllSilent(Entry& entry) {
   Settle(entry, Status(Code::kUnavailable, "its meta servers do not answer"));
 }
 
-void Resolver::Ask(Entry& entry, wire::Caller& server) {
+void Resolver::Ask(Entry& entry, wire::Caller& server, bool awaited) {
   auto& [key, search] = entry;
   wire::Lookup::Key wanted;
   wanted.set_key(key);
   if (search.known) wire::SetVersion(wanted.mutable_known(), search.known->version);
-  ++search.unanswered;
+  search.unanswered += awaited ? 1 : 0;
   Searches& searches = SearchesFor(search.fail_fast);
   batcher_.Add(server, std::move(wanted),
-               [this, &searches, key = key, round = search.round, &server](wire::Placement& answer) {
+               [this, &searches, key = key, round = search.round, &server, awaited](wire::Placement& answer) {
                  auto found = searches.find(key);
-                 if (found != searches.end() && found->second.round == round)
-                   Answered(*found, server, answer);
+                 if (found == searches.end() || found->second.round != round) return;
+                 found->second.unanswered -= awaited ? 1 : 0;
+                 if (awaited || answer.answer() == wire::OK) Answered(*found, server, answer);
                });
 }
 
@@ -150,7 +171,6 @@ void Resolver::AskStandby(Entry& entry) {
 
 void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer) {
   Search& search = entry.second;
-  --search.unanswered;
   if (!answer.silent_holders().empty() && !search.fail_fast) return TrySilentHolders(entry, answer);
   switch (answer.answer()) {
     case wire::OK:
@@ -236,7 +256,10 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
         if (entry.second.manifest_search->all_lack_it())
           return RetryLater(entry, "the nodes that its meta server names no longer hold it");
         if (answer.holder_restarting()) return RetryLater(entry, "its holder is restarting");
-        if (loop_.Now() < gives_up) return Unavailable(entry, "none of its holders can give its checksums");
+        if (loop_.Now() < gives_up) {
+          return Unavailable(entry, "none of its holders can give its checksums",
+                             /*unnoticed=*/!answer.holders_down() && !answer.without_ledger());
+        }
         // A holder that is silent may only be slow, as when many connections open at once.
         ++entry.second.silences;
         RetryLater(entry, "none of its holders answers");
@@ -305,10 +328,12 @@ void Resolver::Spread(PlacementPtr known, wire::Spread spread, io::Loop& reply_o
   });
 }
 
-void Resolver::Unavailable(Entry& entry, const std::string& reason) {
+void Resolver::Unavailable(Entry& entry, const std::string& reason, bool unnoticed) {
   Search& search = entry.second;
   search.unavailable_since = std::min(search.unavailable_since, loop_.Now());
-  if (loop_.Now() - search.unavailable_since < kWaitOutUnavailableFor) return RetryLater(entry, reason);
+  if (loop_.Now() - search.unavailable_since < kWaitOutUnavailableFor ||
+      (unnoticed && !search.fail_fast && AwaitsLateNews(search.unavailable_since, loop_.Now(), kNever)))
+    return RetryLater(entry, reason);
   Settle(entry, Status(Code::kUnavailable, reason));
 }
 

@@ -79,16 +79,18 @@ class Resolver {
   void Join(Request request);
   void RenewGathered();
   void StartRound(Entry& entry);
-  void Ask(Entry& entry, wire::Caller& server);
+  void Ask(Entry& entry, wire::Caller& server, bool awaited = true);
   void Hedge(Entry& entry, bool alone);
   void AskStandby(Entry& entry);
+  void AskAround(Entry& entry);
   void GiveUpIfAllSilent(Entry& entry);
   void Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer);
   PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
                     Time asked);
   void TrySilentHolders(Entry& entry, const wire::Placement& answer);
   void Granted(Entry& entry, wire::Placement& answer);
-  void Unavailable(Entry& entry, const std::string& reason);
+  // If it is `unnoticed`, the server that answered still takes some holder to be up.
+  void Unavailable(Entry& entry, const std::string& reason, bool unnoticed = false);
   void RetryLater(Entry& entry, const std::string& reason);
   void Settle(Entry& entry, const Result<PlacementPtr>& result);
   void Erase(Entry& entry);

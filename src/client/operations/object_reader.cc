@@ -186,7 +186,8 @@ void ObjectReader::OnOutOfSources() {
     return OfferSources();
   }
   if (resolving_) return;
-  if (Status failure = failures_.StartOver(*placement_, options_.fail_fast, loop_.Now()); !failure.ok())
+  if (Status failure = failures_.StartOver(*placement_, options_.fail_fast, loop_.Now(), options_.deadline);
+      !failure.ok())
     return Stop(std::move(failure));
   LookUpAgainAfter(failures_.refreshes() == 1 ? 0s : backoff_.Next(loop_));
 }

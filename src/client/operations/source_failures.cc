@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/lookup/late_news.h"
+
 namespace rangewell::client {
 namespace {
 
@@ -49,7 +51,7 @@ bool SourceFailures::Any(FetchResult::Outcome how) const {
   return std::ranges::any_of(by_node_, [&](const auto& failure) { return failure.second == how; });
 }
 
-Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Time now) {
+Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Time now, Time deadline) {
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
@@ -61,7 +63,11 @@ Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Tim
                              return failure.second == FetchResult::kLacks ||
                                     (failure.second == FetchResult::kNoLease && lease_is_coming_);
                            });
-  const bool waits = AwaitsRecheck() || ((all_lack_it || placement.holder_restarting) && !fail_fast);
+  if (refreshes_ == 0) failing_since_ = now;
+  const bool may_be_restarting = placement.holder_restarting ||
+                                 (Any(FetchResult::kBroken) && !placement.holders_down &&
+                                  !placement.without_ledger && AwaitsLateNews(failing_since_, now, deadline));
+  const bool waits = AwaitsRecheck() || ((all_lack_it || may_be_restarting) && !fail_fast);
   if (refreshes_++ >= (fail_fast ? kMaxRefreshesToFailFast : kMaxRefreshes) && !waits) {
     if (AllDamaged(placement, now)) return Corrupt();
     return {Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"};

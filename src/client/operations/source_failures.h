@@ -31,7 +31,7 @@ class SourceFailures {
 
   // For when all of its sources are ruled out. Lets them in again, to be tried after a new lookup, or
   // says why the read fails.
-  Status StartOver(const Placement& placement, bool fail_fast, Time now);
+  Status StartOver(const Placement& placement, bool fail_fast, Time now, Time deadline);
   bool AwaitsRecheck() const;
   // Whether the placement lists every holder that there can be, and each has found its replica damaged.
   bool AllDamaged(const Placement& placement, Time now) const;
@@ -45,6 +45,7 @@ class SourceFailures {
   std::map<std::string, transfer::FetchResult::Outcome> by_node_;
   std::string last_error_;
   int refreshes_ = 0;
+  Time failing_since_ = kNever;
   bool lease_is_coming_ = true;              // Until a server knows that it is not.
   std::map<std::string, Recheck> rechecks_;  // Of those whose bytes have failed a check.
 };

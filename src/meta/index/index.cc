@@ -59,6 +59,13 @@ bool Index::Suggest(const std::string& key, Roster& roster, wire::Placement& pla
   return true;
 }
 
+void NoteHolder(Entry& entry, NodeId holder, const wire::Inventory::Item& item) {
+  const Version version = wire::VersionOf(item.version());
+  if (std::exchange(entry.version, version) != version) entry.copies.clear();
+  entry.digest = item.digest();
+  entry.AddCopyOn(holder).state = Copy::kHeld;
+}
+
 void AddOnce(google::protobuf::RepeatedPtrField<std::string>& addresses, const std::string& address) {
   if (std::ranges::count(addresses, address) == 0) *addresses.Add() = address;
 }

@@ -84,6 +84,9 @@ class Index {
   std::vector<bool> known_;
 };
 
+// For an entry that is only suggested: the node says that it holds this version.
+void NoteHolder(Entry& entry, NodeId holder, const wire::Inventory::Item& item);
+
 // A node and one that has taken its place may both count as holders for a while.
 void AddOnce(google::protobuf::RepeatedPtrField<std::string>& addresses, const std::string& address);
 

@@ -195,7 +195,15 @@ bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& pl
   return false;
 }
 
+// While its streams from the nodes live, a mirror hears of every commit from its owner or from them. So an
+// ordinary failover asks no node.
+bool Standby::AskNodes(uint32_t shard, const std::string& key, wire::Placement& placement) {
+  if (shard >= mirrors_.size() || loop_.Now() < mirrors_[shard].fed_at + kSilenceLimit) return false;
+  return canvass_.Lookup(key, placement);
+}
+
 void Standby::TakeReport(NodeId holder, const wire::Inventory::Item& item) {
+  canvass_.TakeReport(holder, item);
   if (mirrors_.empty()) return;
   Mirror& mirror = mirrors_[ShardOf(StableHash(item.key()), mirrors_.size())];
   const Version version = wire::VersionOf(item.version());
@@ -207,10 +215,7 @@ void Standby::TakeReport(NodeId holder, const wire::Inventory::Item& item) {
   if (!mirror.reported) mirror.reported = std::make_shared<Index>();
   Entry* entry = mirror.reported->Find(item.key());
   if (entry == nullptr && mirror.reported->size() >= kMaxReported / mirrors_.size()) return;
-  if (entry == nullptr) entry = &mirror.reported->Add(item.key());
-  if (std::exchange(entry->version, version) != version) entry->copies.clear();
-  entry->digest = item.digest();
-  entry->AddCopyOn(holder).state = Copy::kHeld;
+  NoteHolder(entry != nullptr ? *entry : mirror.reported->Add(item.key()), holder, item);
 }
 
 }  // namespace rangewell::meta

@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "meta/index/canvass.h"
 #include "meta/index/index.h"
 #include "meta/ownership/membership.h"
 #include "wire/caller.h"
@@ -35,7 +36,9 @@ class Standby {
   // An index may be behind, so this never says "miss". If it is false, `placement` keeps its answer, and may
   // gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
-  // A node has committed a replica, and the shard's owner may be unable to say so.
+  // As Canvass::Lookup, unless this server's index of the shard is recent.
+  bool AskNodes(uint32_t shard, const std::string& key, wire::Placement& placement);
+  // A node has a replica, and the shard's owner may be unable to say so.
   void TakeReport(NodeId holder, const wire::Inventory::Item& item);
 
  private:
@@ -65,6 +68,7 @@ class Standby {
   access::CredentialsPtr credentials_;
   Membership& membership_;
   Roster& roster_;
+  Canvass canvass_{loop_, roster_};
   uint64_t pool_id_ = 0;
   uint64_t member_ = 0;
   mutable bool caught_up_ = false;

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kReplicasPerMessage = 512;
 // A server paces an inventory by its answers, but cannot put the first message off.
 constexpr size_t kReplicasInFirstMessage = 32;
+constexpr size_t kReplicasPerLookup = 32 * kReplicasPerMessage;
 // The last message with replicas also has the failures and the relays.
 static_assert(kReplicasPerMessage + 2 * Store::kFailuresRemembered + RelayCache::kMaxRelays <=
               kMaxItemsPerReport);
@@ -126,6 +127,34 @@ wire::Message AnswerSendItem(Store& store, const std::string& key, const Version
     Describe(relay->options(), *response.mutable_item());
   response.set_answer(response.has_item() ? wire::OK : wire::MISS);
   return answer;
+}
+
+std::vector<wire::Message> AnswerLookup(Store& store, const wire::Lookup& lookup, Time now) {
+  std::set<uint64_t> hashes;
+  std::vector<uint32_t> shards;
+  const size_t shard_count = store.shard_count();
+  for (const wire::Lookup::Key& wanted : lookup.keys()) {
+    const uint64_t hash = StableHash(wanted.key());
+    if (!store.leases().Cover(hash, now)) continue;
+    hashes.insert(hash);
+    const uint32_t shard = ShardOf(hash, shard_count);
+    if (std::ranges::count(shards, shard) == 0) shards.push_back(shard);
+  }
+
+  std::vector<wire::Message> answers;
+  const auto add = [&](const Replica& replica) {
+    if (hashes.contains(replica.key_hash()) && replica.published() && IsListed(store, replica))
+      Describe(replica, now, *answers.emplace_back().mutable_response()->mutable_item());
+  };
+  size_t looked_at = 0;
+  for (const uint32_t shard : shards) {
+    for (std::optional next = Version(); next && looked_at < kReplicasPerLookup;) {
+      size_t budget = kReplicasPerMessage;
+      next = store.VisitShard(shard, *next, budget, add);
+      looked_at += kReplicasPerMessage - budget;
+    }
+  }
+  return answers;
 }
 
 }  // namespace rangewell::node

@@ -38,4 +38,8 @@ class InventoryStream {
 // One item, for an owner that cannot wait until the inventory gets to it.
 wire::Message AnswerSendItem(Store& store, const std::string& key, const Version& version, Time now);
 
+// The same for each of these keys that the node would serve, for a server that has no index. The node has no
+// index of keys either, and may stop looking before it has found them all.
+std::vector<wire::Message> AnswerLookup(Store& store, const wire::Lookup& lookup, Time now);
+
 }  // namespace rangewell::node

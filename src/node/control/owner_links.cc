@@ -306,6 +306,10 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
     if (const auto* next = link.inventory.Answered(store_, shards_.size(), loop_.Now()))
       link.channel->Send(*next);
   }
+  if (message.has_lookup()) {
+    for (wire::Message& found : AnswerLookup(store_, message.lookup(), loop_.Now()))
+      Respond(link, 0, std::move(found));
+  }
   if (message.has_uses()) HandleUses(message.uses());
   if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim(), message.id());
   if (message.has_drain()) HandleDrain(message.drain());

@@ -122,6 +122,17 @@ TEST(Admission, ATrickleOfImpatientReadsCostsNoPutEvenIfThreadsLag) {
   EXPECT_GT(queue.refused, 190);
 }
 
+TEST(Admission, NorDoManyImpatientReadsWhileAllOthersAreServed) {
+  Queue queue;
+  queue.Offer(20, 400ms);
+  for (int i = 0; i < 1000; ++i) {
+    queue.Run(1, 1, 400ms);
+    queue.Offer(1, 5ms);
+    ASSERT_TRUE(queue.admission.AdmitBatch(queue.now)) << i;
+  }
+  EXPECT_GT(queue.refused, 900);
+}
+
 TEST(Admission, AFullLinkIsNoShortageOfProcessors) {
   Queue queue;
   queue.Run(3000, 3, 400ms);

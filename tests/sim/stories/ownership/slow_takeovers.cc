@@ -87,7 +87,9 @@ TEST_P(Story, AShardOpensBeforeItsTombstonesAreLoaded) {
   for (int i = 0; i < 40; ++i) Remove(std::to_string(i));  // These move its tombstone out of the log's head.
   StallLoads(*sim, 20s, meta::keys::kTombstones);
   RestartMetas();
+  const Call& only_for_an_owner = sim->Put(0, "k", kSize, 8s);
   EXPECT_CODE(Read("k", 0, 8s), kOk);
+  EXPECT_CODE(sim->Await(only_for_an_owner), kOk);
   EXPECT_TRUE(sim->Await(sim->Put(0, "new", kSize, 5s)).yes);
   sim->Resume(sleeper);
   for (int i = 0; i < 100; ++i, sim->RunFor(200ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());

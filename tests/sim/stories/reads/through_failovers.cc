@@ -92,9 +92,8 @@ TEST_P(ThroughFailovers, EveryReadSucceeds) {
   Begin({.nodes = 5, .metas = 2 + GetParam() % 2, .clients = 3, .shards = 8});
   Work(6s);
   for (int i = 0; i < 5; ++i) {
-    const Instant taken_over = sim->now() + 3s;
     Trouble(sim->metas()[Below(sim->metas().size())]);
-    Work(std::max<Duration>(sim->dice().Between(500ms, 6s), taken_over - sim->now()));
+    Work(sim->dice().Between(500ms, 6s));
   }
 }
 
@@ -163,16 +162,85 @@ TEST_P(Story, ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread) {
   sim->ledger().Reopen();
 }
 
-// A known issue: the read should succeed. No server that runs has an index until the takeover.
-TEST_P(Story, ALookupStillFailsIfTheStandbyGoesBeforeItHasTakenOver) {
+// In these, no server that answers has an index until the takeover.
+TEST_P(Story, ALookupSucceedsThoughTheStandbyGoesBeforeItHasTakenOver) {
   Begin({.shards = 1});
   Put("k");
   Program& standby = Standby("k");
   Restart(Owner("k"));
   sim->RunFor(1s);
   sim->Kill(standby);
-  EXPECT_CODE(Read("k", 1), kUnavailable);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, ALookupSucceedsThoughTheStandbyIsPausedBeforeItHasTakenOver) {
+  Begin({.shards = 1});
+  Put("k");
+  Program& standby = Standby("k");
+  Restart(Owner("k"));
+  sim->RunFor(500ms);
+  sim->Pause(standby);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, ALookupSucceedsThoughTheOwnerAndTheStandbyFailTogether) {
+  Begin({.metas = 3, .shards = 1});
+  sim->RunFor(25s);  // Until the third has no index left from the start.
+  Put("k"), Put("removed"), Remove("removed");
+  Read("absent", 1);
+  Program &owner = Owner("k"), &standby = Standby("k");
+  GetParam() % 2 == 0 ? sim->Kill(owner) : sim->Pause(owner);
+  GetParam() % 4 < 2 ? sim->Kill(standby) : sim->Pause(standby);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_FALSE(Read("removed", 1).ok());
+}
+
+TEST_P(Story, ALookupSucceedsJustAfterEveryServerHasRestarted) {
+  Begin({.metas = 1 + GetParam() % 3, .shards = 1});
+  Put("k");
+  Read("absent", 1);
+  for (Program& meta : sim->metas()) Restart(meta);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, AReadWaitsForItsOnlyHolderThoughTheNewsOfTheRestartIsLate) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  if (GetParam() % 2 == 0) RestartMetas(), sim->RunFor(15s);  // Only the holder then has the manifest.
+  for (const Program& meta : sim->metas()) Slow(meta.id(), holder.id(), 1s);
+  sim->RunFor(100ms);  // A message that reached the closed stream would reset it, as in the next story.
+  for (const Program& meta : sim->metas()) Slow(holder.id(), meta.id(), 700ms);
+  sim->StopToRestart(holder);
+  Until([&] { return holder.paused(); });
+  const Call& read = sim->Read(1, {{"k", {{0, 10}}}}, 10s);
+  sim->RunFor(1500ms);
+  Heal();
+  sim->Resume(holder);
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
+// A known issue: the read should wait. To the meta servers, the node has crashed.
+TEST_P(Story, AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  for (const Program& meta : sim->metas()) Slow(holder.id(), meta.id(), 700ms);
+  sim->StopToRestart(holder);
+  sim->network().ResetConnections(holder.id(), 100);
+  Until([&] { return holder.paused(); });
+  EXPECT_CODE(Read("k", 1, 4s), kUnavailable);
+}
+
+TEST_P(Story, ANodeThatSleptThroughARemoveIsNotFoundByAServerWithoutAnIndex) {
+  Begin({.shards = 1});
+  Program& holder = PutOnAbsentNode("k");
+  Remove("k"), Put("k");
+  Read("absent", 1);
+  for (Program& meta : sim->metas()) Restart(meta);
+  sim->Resume(holder);
+  sim->RunFor(500ms);
+  EXPECT_CODE(Read("k", 1), kOk);
 }
 
 }  // namespace
