@@ -90,6 +90,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [tests-changed-by-the-bug-fixes.md](tests-changed-by-the-bug-fixes.md) | The same for the tests, excuses and promises that the fixes since `217af9ec` changed |
 | [tests-changed-by-the-later-fixes.md](tests-changed-by-the-later-fixes.md) | The same for the fixes since `c9bc7784`, and which older allowances of the checkers the promises give |
 | [audit.md](audit.md) | An audit made without the source |
+| [audit-allowances.md](audit-allowances.md) | What the audit no longer excuses |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [ci.md](ci.md) | Stages side by side, with cores of their own for tests that have deadlines |
 | [steady-tests.md](steady-tests.md) | Why tests failed on a starved machine, and what replaced them |

@@ -93,3 +93,17 @@ The asking itself [was at first far too dear](page-queries-fed-a-shortage.md), a
 
 **Ctrl-C or an exit during the kernel's copy** was a tester's lead. Beside ten busy processes on one core, 147 interrupted reads left no buffer touched, in a run with 4,161 such copies. Fifteen
 processes that exited amid such reads all exited with 0.
+
+## The fourth fix
+
+A model traced each call of `rangewell-bench starved --scale 0.1 --seconds 18 --warm-up 3` that ended over 30 ms late. Of the 30 latest in one run, the timer thread ended 22. An I/O thread ended the other 8 outside any step, which it can do only if the timer has not come.
+
+**The cause.** The third fix blamed the timer thread's callbacks, and concluded that only a priority would help. But nearly all those callbacks were for refusals, about 35,000 in a run, each of which woke it. So it had used its share of a processor when a deadline came.
+
+**The fix.** Refused calls end on a thread of their own.
+
+TABLE
+
+**The test.** `StuckThread.ACallEndsThoughRefusalsKeepTheirThreadBusy`.
+
+**The cost.** One more thread for each client, with its descriptors.
