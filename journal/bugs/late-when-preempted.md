@@ -102,7 +102,7 @@ A model traced each call of `rangewell-bench starved --scale 0.1 --seconds 18 --
 
 **The fix.** Refused calls end on a thread of their own.
 
-TABLE
+On two cores of a machine with a load average of 100 to 160, seeds 1 to 3 had 15, 15 and 17 late calls before. They had 61, 0 and 1 afterwards, and seed 1 then had 30. So these runs do not prove a gain.
 
 **The test.** `StuckThread.ACallEndsThoughRefusalsKeepTheirThreadBusy`.
 

@@ -41,6 +41,9 @@ def assert_readable_again(cluster: LocalPool, objects: Objects) -> None:
     with cluster.connect() as pool:
         for key, data in objects.items():
             assert eventually(lambda key=key: pool.read(key), despite=TRANSIENT) == data
+        # Those reads may have come before the takeover, under the earlier owners' leases.
+        eventually(lambda: pool.status()["serving"], despite=TRANSIENT)
+    assert_readable(cluster, objects)
 
 
 def holders(cluster: LocalPool, objects: Objects) -> dict[str, set[str]]:
