@@ -171,6 +171,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
 - [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied (open)
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
+- [expired-objects-evicted-live-ones.md](bugs/expired-objects-evicted-live-ones.md): Objects that had expired evicted live ones
 - [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
 - [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
@@ -186,7 +187,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
-- [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota (open)
+- [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota
 - [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
 - [recalled-tombstones-look-new.md](bugs/recalled-tombstones-look-new.md): A wipe and then a restore empty the disks of a node that missed no change
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token

@@ -40,3 +40,7 @@ With a million, the first took 19 s at a p99 of 59 ms. The second was not measur
 ## Checks
 
 Four planted bugs are each caught by a story. Seeds from 40,000,000 give two puts in five a `ttl`: 1,500 of them had 13,336 replicas expire, none early, and none was read late.
+
+## Since then
+
+[Only the news is paced](bugs/expired-objects-evicted-live-ones.md), and the memory is freed at once.

@@ -13,6 +13,13 @@
 **A wrong first try.** It took the namespace's oldest outgoing replica, saved or not. The test passed until a merge changed which of several equally old ones came first.
 I then guessed that its drive was too small. Those that may yet be saved now go last.
 
-**What is left.** The script still loses 13 of its 1,200 objects. They were saved, and went when the drive's own allowance for records was full, at 644.
-A replica that is in memory and on a drive counts in both allowances. A copy of the script with 1,100 objects loses none.
+## Records in both tiers
+
+The script still lost 13 of its 1,200 objects. They were saved, and went when the drive's own allowance for records was full, at 644.
+A replica that is in memory and on a drive counted in both allowances. A copy of the script with 1,100 objects loses none.
 Charging the drive only when a replica leaves memory was rejected on paper: a repair or a quota that moved one out would then evict another.
+
+**The fix.** An eighth of memory's allowance is always unused or saved ahead. The drives may now use that too, as far as it is unused or holds the very same records. A replica that leaves memory only moves from the one part to the other, so that evicts nothing.
+After a restart, a copy shares the manifest of the kept replica. Saves for copies keep to the old limit.
+
+**The test.** `TheRecordsOfObjectsThatAreInBothTiersCountOnce`.

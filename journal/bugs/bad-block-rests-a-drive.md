@@ -12,7 +12,16 @@ A segment's summary and the labels have fixed places too. A summary that failed 
 
 **The tests.** `ASegmentWhoseStartCannotBeWrittenIsSkipped` and `OneWhoseSummaryCannotBeWrittenIsEnded` failed before. `ADriveThatTakesOnlyLabelsDoesNotGiveUpOneSegmentAfterAnother` guards the limit.
 
+## Labels
+
+A bad block under one of the two labels still stopped all saves. Both cures that need no new place risk objects. Writing over the other label leaves none if that write is torn.
+Saving without labels overwrites objects that would outlive a crash with ones that would not.
+
+**The fix.** Each label has at least 512 KiB, and lies at the end of that. After three failures it ends in the middle instead, and after three more it goes back. A scan reads all four places.
+`217af9ec` reads only the ends, so it finds the label before the last at worst, as after a torn write. A label in the middle counts only if it is of the same log as those at the ends.
+
+**The tests.** `ALabelThatCannotBeWrittenGoesElsewhere` and `AndIsFoundThereWhicheverLabelIsTheLast`.
+
 ## Still open
 
-A bad block under one of the two labels. Both cures that need no new format risk objects, where today none is lost. Writing over the other label leaves none if that write is torn.
-Saving without labels overwrites objects that would outlive a crash with ones that would not. `ALabelThatCannotBeWrittenStillStopsAllSaves` shows it.
+Two bad starts in a row, or both places of one label. A label that needs over half of its room has only one.

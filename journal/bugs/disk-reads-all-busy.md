@@ -26,8 +26,11 @@ The last would halve the burst of small reads that a drive takes. Without the sl
 
 **Test.** `ABusyDriveStopsReadingAheadAndThenRefusesNewReadsBeforeThoseThatHaveBegun` checks the order of the three limits. No test drives them through a client.
 
-## Still open
+## Abandoned reads
 
-A client treats a drive's answer as a filling relay's, and asks again after about 215 ms of silence. The drive still reads what was abandoned. Below about 500 MB/s, a queue of 96 MiB takes that long.
+A client treats a drive's answer as a filling relay's, and asks again after about 215 ms of silence. The drive still read what was abandoned. Below about 500 MB/s, a queue of 96 MiB takes that long.
 With a sleep of 1 ms, a read took 72 requests in place of 38. With 3 ms, which allows about 170 MB/s, 16 readers got 73 MB/s, and 1,155 of their 1,169 reads failed.
-The drive could skip reads that nobody awaits, and the client could wait longer each time.
+
+**The fix.** A drive is given at most 16 MiB of reads. The rest wait in the node, where one that is abandoned is taken out. The client's wait doubles each time, up to a quarter of the time that is left, since asking again loses its place.
+
+**The tests.** `ReadsThatWereAbandonedDoNotKeepADriveBusy` and `AChunkWaitsLongerForABusyDriveEachTime`. The trials above were not repeated, and the limit's cost on a fast drive was not measured.

@@ -9,3 +9,5 @@
 **The fix.** A node that holds anything reports no use, like one that has not caught up. The price is that a namespace can exceed its quota by what that node has. To leave out only the held replicas, the store would need a second count and a second order of victims.
 
 **The test.** `ThoseThatHaveBeenRebuiltCostNoObjectItsPlaceInAQuota`.
+
+**Since then** [only the held replicas are left out](quotas-loosened-by-holds-and-disks.md).

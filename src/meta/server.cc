@@ -427,6 +427,7 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   }
   if (self.node != nullptr) {
     membership_->NoteNode(heartbeat);
+    quotas_->NoteHeartbeat(heartbeat, shards_->copies_wait());
     bool drain_begins = heartbeat.draining() && !self.node->draining();
     roster_.TakeHeartbeat(*self.node, std::move(heartbeat));
     address_checks_.Check(*self.node);

@@ -53,6 +53,7 @@ class ShardSet {
   Standby& standby() { return services_.standby; }
   Feed& feed() { return services_.feed; }
   Polls& polls() { return services_.polls; }
+  bool copies_wait() const { return !services_.repairs.empty(); }
   bool logs_stalled() const { return membership_.confirmed() && services_.writer.stalled(); }
 
  private:

@@ -189,6 +189,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
     if (disks_in_pool_) replica.charge = Charge::kCopy;
   }
   MakeReadable(replica, now);
+  if (!copy) namespaces_.CountGrowth(replica, /*put=*/true);
   pages_since_report_ += std::max(replica.pages, 1U);
   if (pages_since_report_ > arena_->page_count() / kReportsPerTurnover) {
     pages_since_report_ = 0;
@@ -208,13 +209,17 @@ void Store::MakeReadable(Replica& replica, Time now) {
   stats_.object_bytes += replica.size;
 }
 
+bool Store::IsHeld(const Replica& replica) {
+  const Holds& holds = leases_.holds();
+  return holds.any() && holds.Of(replica.key_hash(), replica.origin().stamp) != Holds::kFree;
+}
+
 Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read, Time deadline) {
   const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
-  if (replica == nullptr || leases_.holds().Of(replica->key_hash(), replica->origin().stamp) != Holds::kFree)
-    return {};
+  if (replica == nullptr || IsHeld(*replica)) return {};
   if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read, deadline);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
@@ -320,6 +325,7 @@ void Store::EnterMemory(Replica& replica, Time now) {
   published_pages_ += replica.pages;
   if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ += replica.pages;
   if (replica.charge != Charge::kFull) AddCopy(replica);
+  replica.held = IsHeld(replica);
   namespaces_.SetInMemory(replica, true);
   if (replica.charge == Charge::kCopy) yielding_.Add(replica);
   EnterPolicy(replica, now);
@@ -330,6 +336,7 @@ Pin Store::LeaveMemory(Replica& replica) {
     published_pages_ -= replica.pages;
     if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ -= replica.pages;
     if (replica.charge != Charge::kFull) RemoveCopy(replica);
+    namespaces_.CountGrowth(replica, /*put=*/false);
     namespaces_.SetInMemory(replica, false);
     yielding_.Remove(replica);
     replica.charge = Charge::kFull;
@@ -435,6 +442,7 @@ void Store::Clear() {
     for (size_t left = kReplicasPerLock; left > 0 && index_.size() > 0; --left) Unlist(*index_.any());
     if (index_.size() > 0) continue;
     losses_.clear();
+    expired_.clear();
     failures_ = {};
     return;
   }

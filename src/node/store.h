@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -74,8 +75,17 @@ struct QuotaUse {
     bool yields = false;
   };
   uint64_t bytes = 0;
-  uint64_t gone = 0;  // What has left so far, with surplus copies.
-  std::optional<Victim> next = {};
+  uint64_t gone = 0;                // What has left so far, with surplus copies.
+  std::optional<Victim> next = {};  // For a put.
+  int64_t growth = 0;               // These three are as in wire::QuotaUses.
+  uint64_t yielding_bytes = 0;
+  uint64_t waived_bytes = 0;
+};
+
+// As in wire::Trim.
+struct TrimScope {
+  bool only_yielding = false;
+  bool for_puts = false;
 };
 
 struct StoreStats {
@@ -222,12 +232,17 @@ class Store {
   // Evicts a namespace's replicas while that takes its bytes no further than `gone`, and gives nothing if it
   // must be called again to finish. `on_quota_step` is called when the bytes that it gives have changed by
   // `step`. Those that yield go first, and an object that alone exceeds the quota is reported as one of them.
-  std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step, bool only_yielding = false);
+  std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step, TrimScope scope = {});
+  // Each of these two is false if it must be called again to finish. The first sends waived replicas to a
+  // drive that has room, or else counts them again, and takes their size off `room`. The second is for the
+  // thread that sets the holds, and exempts what is held from its quota.
+  bool EndWaivers(uint64_t mark, uint64_t& room);
+  bool FollowHolds();
   // What the meta servers say, as in wire::MetaHeartbeat.
   void NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered);
   void ForgetQuota(uint64_t mark);
   void NoteQuotasRevision(uint64_t revision);
-  void NoteDisksInPool() { disks_in_pool_ = true; }
+  void NoteDisksInPool(bool any = true) { disks_in_pool_ = any || disk_; }
   // By mark, the revision of the quotas under which a namespace's copies were made. A later lowering makes
   // them count in full. For the next process, which sets it before it adopts them.
   std::map<uint64_t, uint64_t> CopiedUnder() const;
@@ -246,7 +261,8 @@ class Store {
   void Clear();
 
   // These three are for the thread that sets the leases and publishes replicas. A sweep follows SetClocks. It
-  // drops the relays and up to `most` replicas that have expired, and says when the next does, or kNever.
+  // drops the relays and a batch of the replicas that have expired, and gives TakeLosses up to `most` of
+  // those that have gone so. It says when there is more to do, or kNever.
   void SetClocks(std::span<const uint32_t> shards, const ClockReading& reading);
   Time SweepExpired(size_t most);
   void ExpectRelay(std::string_view key, uint64_t expires_ms);  // Before it is opened.
@@ -311,6 +327,12 @@ class Store {
       return bytes != 0 && size * origin.replicas > bytes;
     }
   };
+  struct QuotaVictim {
+    Replica* replica = nullptr;
+    bool yields = false;
+    bool goes_first = false;
+    bool unfinished = false;
+  };
   using Kind = storage::EvictionPolicy::Kind;
   enum class Lacking { kPages, kAllowance };
   enum class Step { kNone, kDone, kUnfinished };    // The last is as in EvictionPolicy::Choice.
@@ -324,6 +346,7 @@ class Store {
   void MakeReadable(Replica& replica, Time now);
   void ExpectExpiry(const Replica& replica);  // For each that is published.
   void NoteExpiry(std::string_view key, uint64_t expires_ms);
+  void ReportExpired(size_t most);
   void NoteReads(Replica& replica, uint32_t reads, uint64_t long_read = 0, Time deadline = kNever);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
@@ -340,6 +363,9 @@ class Store {
   Pin LeaveMemory(Replica& replica);
   Pin Yield(Replica& replica);
   void SetCharge(Replica& replica, Charge charge);  // For one that is published and in memory.
+  bool IsHeld(const Replica& replica);
+  bool CanGoToADrive(const Replica& replica, Time now) const;
+  QuotaVictim ChooseForQuota(uint64_t mark, bool for_puts);
   Replica* FindOversized(uint64_t mark, const Quota& quota) const;
   void AddCopy(Replica& replica);
   void RemoveCopy(const Replica& replica);
@@ -383,11 +409,14 @@ class Store {
   storage::Allowance allowance_;
   const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
-  storage::AgeOrder yielding_;        // It also has some that have since lost their copies on a drive.
-  storage::AgeOrder copies_;          // All in memory that are not charged in full.
+  storage::AgeOrder yielding_;  // It also has some that have since lost their copies on a drive.
+  storage::AgeOrder copies_;    // All in memory that are not charged in full.
+  storage::AgeOrder waived_;
   std::map<uint64_t, Quota> quotas_;  // By mark.
   std::map<uint64_t, uint64_t> copied_under_;
   uint64_t quotas_revision_ = 0;
+  uint64_t holds_followed_ = 0;  // Their changes, as the last pass over the replicas began,
+  std::optional<std::pair<uint32_t, Version>> holds_pass_;  // and where that goes on.
   std::atomic<bool> disks_in_pool_ = false;
   storage::FailureLog failures_;
   Expiries expiries_;  // It has every published replica that expires.
@@ -399,6 +428,7 @@ class Store {
   Time next_trim_ = kLongAgo;
   Time stale_lease_noted_ = kLongAgo;
   std::vector<Loss> losses_;
+  std::deque<Loss> expired_;  // Their owners know that they have expired, so this news can wait.
   StoreStats stats_;
   std::atomic<bool> draining_ = false;
   std::atomic<bool> adopting_ = false;

@@ -112,6 +112,7 @@ Store::Disk::ForCopies Store::Disk::RoomForCopies() const {
 Pin Store::Disk::Demote(Replica& replica) {
   ++store_.stats_.demotions;
   store_.LeavePolicy(replica);
+  tier_.NoteShared(replica, false);
   tier_.Recall(replica);
   return store_.LeaveMemory(replica);
 }
@@ -156,10 +157,11 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   succeeded &= !job.copy->log.closed();  // The last label may have been made without it.
   Replica* replica = tier_.Find(job.from ? *job.from : *job.copy);
   if (replica == nullptr || (job.from && !succeeded)) return;
-  if (job.from) return tier_.Moved(*replica, job.copy);
+  if (job.from) return tier_.Moved(*replica, job.copy), NoteSharing(*replica);
   if (!succeeded) return tier_.EraseCopy(*replica);
   const Arrival why = WhySaving(replica->version);
   tier_.Saved(*replica);
+  NoteSharing(*replica);
   if (replica->charge == Charge::kWaived && replica->outgoing) {
     Demote(*replica);
   } else {
@@ -174,9 +176,20 @@ Arrival Store::Disk::WhySaving(const Version& version) const {
   return {version, tier_.IsSavingForCopy(version) ? Arrival::kRepair : Arrival::kPut};
 }
 
+// One that is packed has a manifest of its own.
+void Store::Disk::NoteSharing(const Replica& replica) {
+  const StoredObject* object = store_.memory_.ObjectOf(replica);
+  tier_.NoteShared(replica, object != nullptr && !storage::PackedObject::SizeFor(*object) &&
+                                object->manifest() == tier_.Open(replica)->manifest);
+}
+
 // The records and manifests of what is on the drives have an allowance of their own, as large as memory's.
+// The share of memory's that is saved ahead is theirs too, as far as it is unused or holds the same records.
 void Store::Disk::KeepToAllowance(const Arrival& room_for, size_t reserved) {
-  while (tier_.copies() > 0 && tier_.heap_bytes() + reserved > tier_.heap_limit())
+  const storage::Allowance& memory = store_.allowance_;
+  const size_t unused = memory.limit() - std::min(memory.limit(), memory.used());
+  const size_t lent = std::min(tier_.heap_limit() / kOutgoingOneIn, unused + tier_.shared_heap_bytes());
+  while (tier_.copies() > 0 && tier_.heap_bytes() + reserved > tier_.heap_limit() + lent)
     LoseCopy(tier_.NextToLoseItsRecord(), room_for);
 }
 
@@ -277,6 +290,7 @@ void Store::Disk::EndPromotion(bool filled) {
   store_.memory_.Admit(*replica, object);
   store_.allowance_.Readmit(*replica, store_.memory_.Settle(*replica));
   store_.EnterMemory(*replica, Now());
+  NoteSharing(*replica);
   store_.yielding_.Add(*replica);
 }
 

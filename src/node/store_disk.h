@@ -102,6 +102,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   bool CanSaveForCopies() const;
   storage::EvictionPolicy::Choice ChooseToSave(const Arrival& arrival, size_t page_count,
                                                storage::DiskTier::Saving saving);
+  void NoteSharing(const Replica& replica);  // For one that has a copy.
   void KeepToAllowance(const Arrival& room_for, size_t reserved = 0);
   void LoseCopy(Replica& replica, const Arrival& room_for);
   Arrival WhySaving(const Version& version) const;

@@ -6,6 +6,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr Duration kOverdueAfter = 200ms;
+constexpr size_t kDroppedAtOnce = 128;  // Readers wait meanwhile.
 
 }  // namespace
 
@@ -15,8 +16,16 @@ void Store::SetClocks(std::span<const uint32_t> shards, const ClockReading& read
 }
 
 void Store::ExpectExpiry(const Replica& replica) {
+  ReportExpired(2);  // So the news that waits shrinks, however fast replicas come.
   expiries_.Add(replica);
   NoteExpiry(replica.key(), replica.origin().expires_ms);
+}
+
+void Store::ReportExpired(size_t most) {
+  for (; most > 0 && !expired_.empty(); --most, expired_.pop_front()) {
+    // A writer can give the version to a later put.
+    if (index_.Find(expired_.front().version) == nullptr) NoteLoss(std::move(expired_.front()));
+  }
 }
 
 void Store::ExpectRelay(std::string_view key, uint64_t expires_ms) {
@@ -46,10 +55,13 @@ Time Store::SweepExpired(size_t most) {
   std::vector<Pin> expired;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();
-  for (const Version& version : expiries_.Due(now, most)) {
+  for (const Version& version : expiries_.Due(now, kDroppedAtOnce)) {
     ++stats_.expirations;
-    expired.push_back(Lose(*FindPublished(version), ReplicaEvent::kExpired));
+    Replica& replica = *FindPublished(version);
+    expired_.push_back({std::string(replica.key()), version, /*evicted=*/true});
+    expired.push_back(Unlist(replica, ReplicaEvent::kExpired));
   }
+  ReportExpired(most);
   Time next = expiries_.next();
   for (const auto& relay : relays) {
     const Time expires = expiries_.TimeOf(relay->options().key, relay->options().expires_ms);
@@ -64,7 +76,9 @@ Time Store::SweepExpired(size_t most) {
   for (Relay* relay : expired_relays) relays_.Lose(*relay);
   lock.lock();
   leases_.SetSweepOverdueAt(next_expiry_ - expiries_.longest_doubt() + kOverdueAfter);
-  return next;
+  // Only the news is paced. What has expired would otherwise take the room of what has not.
+  if (next <= now) hooks_.on_earlier_expiry();
+  return expired_.empty() ? next : kLongAgo;
 }
 
 }  // namespace rangewell::node

@@ -2,13 +2,24 @@
 //
 // A quota counts what is in memory, so a promotion adds to it, and so does a copy of a replica that was on a
 // disk. Neither may cost an object. Such replicas therefore *yield*: they cease to count without being lost,
-// and the pool evicts for a quota only when no node has one left.
+// and the pool evicts for a quota only when no node has one left, or puts have caused all of the excess.
 //
 // A copy that has yielded is as good as on a disk, even while no drive has room for it: no put evicts it for
-// the quota. Only a lower quota makes it count again.
+// the quota. It counts again if the quota has room for it, or is lowered.
 #include "node/store_disk.h"
 
 namespace rangewell::node {
+namespace {
+
+// Until then a replica that a drive has too keeps its place in the order of use.
+constexpr Duration kInUseFor = 30s;
+constexpr int kMaxPassedOver = 32;  // For each victim.
+
+uint64_t SizeToReport(const Replica* replica) {
+  return replica != nullptr ? std::max<uint64_t>(replica->size, 1) : 0;
+}
+
+}  // namespace
 
 void Store::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
   std::lock_guard lock(mutex_);
@@ -43,11 +54,13 @@ void Store::SetCopiedUnder(uint64_t mark, uint64_t revision) {
 
 void Store::AddCopy(Replica& replica) {
   copies_.Add(replica);
+  replica.charge == Charge::kWaived ? waived_.Add(replica) : waived_.Remove(replica);
   copied_under_.emplace(replica.mark(), quotas_revision_);
 }
 
 void Store::RemoveCopy(const Replica& replica) {
   copies_.Remove(replica);
+  waived_.Remove(replica);
   if (copies_.Oldest(replica.mark()) == nullptr) copied_under_.erase(replica.mark());
 }
 
@@ -55,23 +68,91 @@ void Store::RemoveCopy(const Replica& replica) {
 Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
   for (const Version& version : namespaces_.LargestInMemory(mark, quota.bytes / kMaxReplicas)) {
     Replica* replica = FindPublished(version);
-    if (replica->charge == Charge::kFull && quota.IsExceededBy(replica->size, replica->origin()))
+    if (replica->charge == Charge::kFull && !replica->held &&
+        quota.IsExceededBy(replica->size, replica->origin()))
       return replica;
   }
   return nullptr;
 }
 
 void Store::SetCharge(Replica& replica, Charge charge) {
-  namespaces_.SetCharge(replica, charge);
+  namespaces_.SetCharge(replica, charge, IsHeld(replica));
   charge == Charge::kFull ? RemoveCopy(replica) : AddCopy(replica);
   if (charge == Charge::kCopy) yielding_.Add(replica);
   if (InPolicy(replica)) policy_->NoteKind(replica);
   if (replica.outgoing) disk_->tier().NoteCharge(replica);
 }
 
+// No owner knows of a held replica, so none could say that it has been rebuilt, and is surplus.
+bool Store::FollowHolds() {
+  if (!holds_pass_) {
+    if (std::exchange(holds_followed_, leases_.holds().changes()) == leases_.holds().changes()) return true;
+    holds_pass_.emplace();
+  }
+  std::lock_guard lock(mutex_);
+  auto& [shard, from] = *holds_pass_;
+  for (size_t budget = kReplicasPerLock; budget > 0 && shard < index_.shard_count();) {
+    const std::optional<Version> next = index_.shard(shard).VisitFrom(from, budget, [&](const Replica& one) {
+      if (one.published() && one.memory != nullptr && one.held != IsHeld(one))
+        SetCharge(*index_.Find(one.version), one.charge);
+    });
+    from = next.value_or(Version());
+    shard += next ? 0 : 1;
+  }
+  if (shard >= index_.shard_count()) holds_pass_.reset();
+  return false;
+}
+
+// Whether it can leave memory without being lost, or missed by its readers.
+bool Store::CanGoToADrive(const Replica& replica, Time now) const {
+  const bool copy = replica.charge != Charge::kFull;
+  if (!replica.outgoing && (copy ? replica.BeingRead(now) : now - replica.last_used < kInUseFor))
+    return false;
+  if (disk_->tier().Open(replica)) return disk_->CanLeaveMemory(replica);
+  return copy && storage::EvictionPolicy::Is(replica, Kind::kSavable) &&
+         disk_->tier().FreeBytes(arena_->page_size()) >= replica.size;
+}
+
+bool Store::EndWaivers(uint64_t mark, uint64_t& room) {
+  for (size_t left = kReplicasPerLock; left > 0; --left) {
+    Pin demoted;  // Freed after the lock is released.
+    std::lock_guard lock(mutex_);
+    const Time now = hooks_.now();
+    Replica* next =
+        waived_.Oldest(mark, [&](const Replica& one) { return one.outgoing || one.BeingRead(now); });
+    if (next != nullptr && disk_ && CanGoToADrive(*next, now)) {
+      demoted = Yield(*next);
+      continue;
+    }
+    next = waived_.Oldest(mark);
+    if (next == nullptr || room == 0 || next->size > room) return true;
+    room -= next->size;
+    SetCharge(*next, Charge::kCopy);
+  }
+  return false;
+}
+
+Store::QuotaVictim Store::ChooseForQuota(uint64_t mark, bool for_puts) {
+  Replica* replica = for_puts ? nullptr : yielding_.Oldest(mark);
+  if (for_puts && disk_) {
+    const auto stays = [&, now = hooks_.now()](const Replica& one) { return !CanGoToADrive(one, now); };
+    replica = yielding_.Oldest(mark, stays, kMaxPassedOver);
+  }
+  if (replica != nullptr) return {.replica = replica, .yields = true, .goes_first = true};
+  if (Replica* oversized = FindOversized(mark, quotas_[mark]))
+    return {.replica = oversized, .goes_first = true};
+  if (disk_) replica = disk_->tier().OldestOutgoing(mark, std::bind_front(&Store::MustStay, this));
+  if (replica == nullptr) {
+    const auto [chosen, unfinished] = ChooseVictim(mark, {}, Kind::kNotExempt);
+    if (chosen == nullptr) return {.unfinished = unfinished};
+    replica = chosen;
+  }
+  return {.replica = replica, .yields = disk_ && disk_->tier().Open(*replica)};
+}
+
 // Its victims are not saved to a drive, where they would take others' room. Nor do their ages count, since
 // those say whether the pool is too small.
-std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step, bool only_yielding) {
+std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step, TrimScope scope) {
   for (size_t left = kReplicasPerLock; left > 0; --left) {
     Pin victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
@@ -81,31 +162,31 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
       continue;
     }
     quota.recounting = false;
-    Replica* replica = yielding_.Oldest(mark);
-    const bool yields = replica != nullptr;
-    if (yields && replica->charge != Charge::kCopy && !(disk_ && disk_->tier().Open(*replica))) {
-      yielding_.Remove(*replica);
+    Replica* yielding = yielding_.Oldest(mark);
+    if (yielding != nullptr && yielding->charge != Charge::kCopy &&
+        !(disk_ && disk_->tier().Open(*yielding))) {
+      yielding_.Remove(*yielding);
       continue;
-    }
-    if (replica == nullptr) replica = FindOversized(mark, quota);
-    const bool goes_first = replica != nullptr;
-    if (replica == nullptr && disk_)
-      replica = disk_->tier().OldestOutgoing(mark, std::bind_front(&Store::MustStay, this));
-    if (replica == nullptr) {
-      const auto [chosen, unfinished] = ChooseVictim(mark, {}, Kind::kNotWaived);
-      if (unfinished) break;
-      replica = chosen;
     }
     const Time now = hooks_.now();
     QuotaUse use{namespaces_.CountedBytes(mark), namespaces_.BytesGone(mark)};
-    if (replica == nullptr || (only_yielding && !goes_first) || use.gone >= gone ||
-        use.gone + replica->size > gone) {
-      if (replica != nullptr) use.next = {replica->size, now - replica->last_used, goes_first};
-      namespaces_.SetAlarm(mark, step);
-      return use;
+    QuotaVictim next = ChooseForQuota(mark, scope.for_puts);
+    if (next.replica != nullptr && (next.goes_first || !scope.only_yielding) && use.gone < gone &&
+        use.gone + next.replica->size <= gone) {
+      if (!next.goes_first && next.replica->BeingRead(now))
+        left = 1;  // Choosing it took a pass over all others.
+      victim = next.yields ? Yield(*next.replica) : DemoteOrLose(*next.replica, {});
+      continue;
     }
-    if (!yields && replica->BeingRead(now)) left = 1;  // Choosing it took a pass over all the others.
-    victim = yields ? Yield(*replica) : DemoteOrLose(*replica, {});
+    if (!scope.for_puts && yielding != nullptr) next = ChooseForQuota(mark, /*for_puts=*/true);
+    if (next.unfinished) break;
+    if (next.replica != nullptr)
+      use.next = {next.replica->size, now - next.replica->last_used, next.goes_first};
+    use.growth = namespaces_.TakeGrowth(mark);
+    use.yielding_bytes = SizeToReport(yielding);
+    use.waived_bytes = SizeToReport(waived_.Oldest(mark));
+    namespaces_.SetAlarm(mark, step);
+    return use;
   }
   return std::nullopt;
 }
@@ -117,7 +198,7 @@ Pin Store::Yield(Replica& replica) {
     return disk_->Demote(replica);
   }
   yielding_.Remove(replica);
-  SetCharge(replica, Charge::kWaived);
+  if (replica.charge != Charge::kWaived) SetCharge(replica, Charge::kWaived);
   if (disk_) disk_->SaveIfThereIsRoom(replica);
   return nullptr;
 }

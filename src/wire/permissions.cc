@@ -97,6 +97,8 @@ constexpr FieldLimit kFigures[] = {Bytes(NamespaceFigures::kNameFieldNumber, kMa
 constexpr FieldLimit kQuota[] = {Bytes(PoolMap::Settings::Quota::kNameSpaceFieldNumber, kMaxNamespaceBytes)};
 // Those that are restored after a wipe join those that were set since.
 constexpr FieldLimit kQuotas[] = {
+    Nested(PoolMap::Settings::kOutageLimitFieldNumber),
+    Repeated(0, Nested(PoolMap::Settings::kSetSinceFieldNumber, kQuota)),
     Repeated(2 * kMaxQuotas, Nested(PoolMap::Settings::kQuotasFieldNumber, kQuota))};
 constexpr FieldLimit kNodeHeartbeat[] = {
     Nested(NodeHeartbeat::kAllQuotasFieldNumber, kQuotas),

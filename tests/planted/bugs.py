@@ -381,9 +381,15 @@ BUGS = [
     ),
     Bug(
         "a lost object: held replicas count against a quota",
-        "src/node/control/trimmer.cc",
-        "!store_.leases().holds().any()",
-        "true",
+        "src/storage/index/namespaces.cc",
+        "!replica.exempt()",
+        "replica.charge != Charge::kWaived",
+    ),
+    Bug(
+        "a lost object: what has expired keeps its room",
+        "src/node/store_expiry.cc",
+        "if (next <= now) hooks_",
+        "if (false) hooks_",
     ),
     Bug(
         "disks: a held one does not learn of a new pool's changes",
@@ -463,7 +469,7 @@ BUGS = [
     Bug(
         "room: a put evicts all that was waived",
         "src/node/store_quota.cc",
-        "Kind::kNotWaived",
+        "Kind::kNotExempt",
         "Kind::kAny",
     ),
     Bug(
@@ -499,8 +505,8 @@ BUGS = [
     Bug(
         "room: others go for what can never fit",
         "src/node/store_quota.cc",
-        "if (replica == nullptr) replica = FindO",
-        "if (false) replica = FindO",
+        "FindOversized(mark, quotas_[mark])",
+        "nullptr",
     ),
     Bug(
         "room: a quota evicts on one node while another has replicas that yield",
@@ -517,8 +523,8 @@ BUGS = [
     Bug(
         "room: a quota passes over what is outgoing",
         "src/node/store_quota.cc",
-        "replica == nullptr && disk_",
-        "false",
+        "if (disk_) replica =",
+        "if (false) replica =",
     ),
     Bug(
         "room: what yields is taken for unread",

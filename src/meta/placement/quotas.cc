@@ -18,6 +18,8 @@ constexpr Duration kPeriod = 500ms;
 constexpr uint64_t kTrimOneIn = 8;
 // The others wait so long for a node that may have older replicas than theirs, or for its answer to a census.
 constexpr Duration kPatience = 100ms;
+// By then every copy that replaces a replica on a disk has been made, or waits for room.
+constexpr Duration kDisksMatterFor = 10min;
 
 }  // namespace
 
@@ -75,7 +77,19 @@ bool Quotas::TellOtherServers(const Account& account) {
   return awaited;
 }
 
+// Whether a copy may replace a replica that did not count, since it was on a disk or waived.
+bool Quotas::CopiesMayAdd() const {
+  return membership_.has_had_disks() && loop_.Now() < disks_mattered_ + kDisksMatterFor;
+}
+
+void Quotas::NoteHeartbeat(const wire::NodeHeartbeat& heartbeat, bool copies_wait) {
+  const bool unsettled = copies_wait || heartbeat.held_shards() > 0 || !membership_.confirmed();
+  const bool after_a_gap = loop_.Now() - kLease > std::exchange(last_heartbeat_, loop_.Now());
+  if (heartbeat.has_disks() || after_a_gap || (unsettled && CopiesMayAdd())) disks_mattered_ = loop_.Now();
+}
+
 bool Quotas::FollowMap() {
+  disks_mattered_ = loop_.Now();  // It may have taken over from a server that knew better.
   std::map<uint64_t, Account> before = std::exchange(accounts_, {});
   bool changed = false;
   for (const auto& quota : membership_.map().settings().quotas()) {
@@ -92,10 +106,11 @@ bool Quotas::FollowMap() {
 }
 
 void Quotas::FillHeartbeat(wire::MetaHeartbeat& heartbeat) const {
-  heartbeat.set_pool_has_disks(membership_.has_had_disks());
-  heartbeat.set_quotas_revision(membership_.map().settings().quotas_revision());
-  heartbeat.set_quotas_in_doubt(QuotasAreInDoubt(membership_.map()));
-  if (accounts_.empty() || !membership_.confirmed()) return;
+  const wire::PoolMap& map = membership_.map();
+  heartbeat.set_pool_has_disks(CopiesMayAdd());
+  heartbeat.set_quotas_revision(map.settings().quotas_revision());
+  heartbeat.set_quotas_in_doubt(QuotasAreInDoubt(map));
+  if (!membership_.confirmed()) return;
   for (const auto& [mark, account] : accounts_) {
     wire::MetaHeartbeat::QuotaWatch& watch = *heartbeat.add_quotas();
     watch.set_mark(mark);
@@ -107,6 +122,8 @@ void Quotas::FillHeartbeat(wire::MetaHeartbeat& heartbeat) const {
 
 void Quotas::Account::Add(NodeId node, const Holder& holder) {
   holders.emplace(node, holder);
+  total += holder.bytes;
+  if (holder.yielding_bytes > 0 && holder.bytes > holder.cut) yielders.insert(node);
   if (holder.victim_used != kNever && holder.bytes > holder.cut) by_victim.emplace(holder.victim_used, node);
   if (holder.awaited) {
     ++awaited;
@@ -121,6 +138,8 @@ Quotas::Holder Quotas::Account::Remove(NodeId node) {
   const auto found = holders.extract(node);
   if (!found) return {};
   const Holder& holder = found.mapped();
+  total -= holder.bytes;
+  yielders.erase(node);
   by_victim.erase({holder.victim_used, node});
   if (holder.awaited) {
     --awaited;
@@ -142,7 +161,7 @@ void Quotas::TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint
   Account& account = found->second;
   const Holder before = account.Remove(node.id);
   if (!node.stays()) return;  // Its replicas are being copied, and would count twice.
-  Holder holder{use.bytes(), use.gone(), use.victim_bytes()};
+  Holder holder{use.bytes(), use.gone(), use.victim_bytes(), use.yielding_bytes()};
   const uint64_t left = use.gone() - std::min(use.gone(), before.gone);
   holder.kept = std::min(use.bytes(), before.kept - std::min(before.kept, left));
   holder.awaited = before.awaited && census < account.census;
@@ -153,7 +172,24 @@ void Quotas::TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint
                                            use.victim_unused_us(), std::chrono::years(10) / 1us));
   }
   account.Add(node.id, holder);
+  const auto by_puts = static_cast<int64_t>(account.by_puts + use.growth());
+  account.by_puts = std::min<uint64_t>(std::max<int64_t>(by_puts, 0),
+                                       account.total - std::min(account.total, account.quota));
+  if (use.waived_bytes() > 0) OfferRoom(node, use, account);
   Enforce(use.mark(), account);
+}
+
+// If the room turns out to have been taken, those replicas yield again.
+void Quotas::OfferRoom(const NodeInfo& node, const wire::QuotaUses::Use& use, Account& account) {
+  const Time now = disks_mattered_ = loop_.Now();
+  if (account.total + use.waived_bytes() > account.quota || now < account.room_offered + kPeriod ||
+      now < account.census_began + kHeartbeatInterval || !membership_.confirmed())
+    return;
+  account.room_offered = now;
+  wire::Message order;
+  order.mutable_trim()->set_mark(use.mark());
+  order.mutable_trim()->set_room(account.quota - account.total);
+  node.channel->Send(order);
 }
 
 void Quotas::EnforceAll() {
@@ -197,36 +233,47 @@ void Quotas::BeginCensus(uint64_t mark, Account& account) {
   account.bytes = account.kept = account.cut = 0;
 }
 
-// An order says how much is to have left in all. So one that is repeated for a stale report does no harm, and
-// none evicts more because a put has landed since the report.
 void Quotas::Trim(uint64_t mark, Account& account) {
-  const Time now = loop_.Now();
-  while (account.kept > account.quota + account.cut && !account.by_victim.empty()) {
-    const NodeId node = account.by_victim.begin()->second;
+  while (account.kept > account.quota + account.cut) {
+    const uint64_t over = account.kept - account.quota;
+    const bool to_yield = over > account.by_puts && !account.yielders.empty();
+    if (!to_yield && account.by_victim.empty()) return;
+    const bool any_goes_first = !account.by_victim.empty() && account.by_victim.begin()->first == kLongAgo;
+    const NodeId node =
+        to_yield && !any_goes_first ? *account.yielders.begin() : account.by_victim.begin()->second;
     if (const Time ordered = account.holders.at(node).ordered; ordered != kNever) {
-      if (now < ordered + kPatience) return;
+      if (loop_.Now() < ordered + kPatience) return;
       account.Remove(node);  // Until it reports. Younger replicas would otherwise go in the place of its own.
       continue;
     }
-    const uint64_t excess = account.kept - account.quota - account.cut;
-    Holder holder = account.Remove(node);
-    const uint64_t wanted = std::min(excess, holder.bytes / kTrimOneIn);
-    holder.cut = std::min(holder.bytes, std::max({wanted, holder.victim_bytes, uint64_t{1}}));
-    const bool yields = holder.victim_used == kLongAgo;
-    if (!yields) {  // As if its replicas' ages were spread evenly.
-      holder.victim_used += FromSeconds(Seconds(now - holder.victim_used) * static_cast<double>(holder.cut) /
-                                        static_cast<double>(holder.bytes));
-    }
-    holder.ordered = now;
-    account.Add(node, holder);
-
-    wire::Message order;
-    order.mutable_trim()->set_mark(mark);
-    order.mutable_trim()->set_only_yielding(yields);
-    // A surplus victim can be larger than all that counts there.
-    order.mutable_trim()->set_gone(holder.gone + std::max(holder.cut, holder.victim_bytes));
-    roster_[node].channel->Send(order);
+    Order(mark, account, node, over - std::max(account.cut, to_yield ? account.by_puts : 0), to_yield);
   }
+}
+
+// An order says how much is to have left in all. So one that is repeated for a stale report does no harm, and
+// none evicts more because a put has landed since the report.
+void Quotas::Order(uint64_t mark, Account& account, NodeId node, uint64_t excess, bool to_yield) {
+  const Time now = loop_.Now();
+  const bool for_puts = account.kept - account.quota <= account.by_puts;
+  Holder holder = account.Remove(node);
+  const uint64_t first = to_yield && holder.yielding_bytes > 0 ? holder.yielding_bytes : holder.victim_bytes;
+  const uint64_t wanted = std::min(excess, holder.bytes / kTrimOneIn);
+  holder.cut = std::min(holder.bytes, std::max({wanted, first, uint64_t{1}}));
+  const bool yields = to_yield || holder.victim_used == kLongAgo;
+  if (!yields) {  // As if its replicas' ages were spread evenly.
+    holder.victim_used += FromSeconds(Seconds(now - holder.victim_used) * static_cast<double>(holder.cut) /
+                                      static_cast<double>(holder.bytes));
+  }
+  holder.ordered = now;
+  account.Add(node, holder);
+
+  wire::Message order;
+  order.mutable_trim()->set_mark(mark);
+  order.mutable_trim()->set_only_yielding(yields);
+  order.mutable_trim()->set_for_puts(for_puts);
+  // A surplus victim can be larger than all that counts there.
+  order.mutable_trim()->set_gone(holder.gone + std::max(holder.cut, first));
+  roster_[node].channel->Send(order);
 }
 
 }  // namespace rangewell::meta

@@ -39,6 +39,8 @@ class RepairQueue {
   // A node has finished a copy, and may take another.
   void Wake();
 
+  bool empty() const { return ready_.empty() && without_room_.empty(); }
+
   // Tries those without room again, as soon as no others wait.
   void RetrySoon();
 

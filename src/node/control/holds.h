@@ -23,14 +23,16 @@ class Holds {
   void Set(std::span<const Shard> shards) {
     bool any = false;
     for (size_t i = 0; i < shards.size(); ++i) {
-      if (before_[i] != shards[i].before) before_[i] = shards[i].before;
+      if (before_[i] != shards[i].before) before_[i] = shards[i].before, ++changes_;
       if (offered_[i] != shards[i].offered) offered_[i] = shards[i].offered;
       any |= shards[i].before != 0;
     }
-    shards_ = any ? shards.size() : 0;
+    const size_t count = any ? shards.size() : 0;
+    if (shards_.exchange(count) != count) ++changes_;
   }
 
   bool any() const { return shards_ != 0; }
+  uint64_t changes() const { return changes_; }  // Of what is free. For the thread that sets them.
   Standing Of(uint64_t key_hash, Stamp put) const {
     const size_t shards = shards_;
     if (shards == 0) return kFree;
@@ -40,6 +42,7 @@ class Holds {
   }
 
  private:
+  uint64_t changes_ = 0;
   std::atomic<size_t> shards_ = 0;  // Or 0, if none has a hold.
   std::array<std::atomic<uint64_t>, kMaxShards> before_{};
   std::array<std::atomic<bool>, kMaxShards> offered_{};

@@ -8,11 +8,14 @@ namespace {
 // Heartbeats and orders share the loop.
 constexpr int kNamespacesPerTurn = 32;
 constexpr Duration kBetweenTurns = 200us;
+// One server may know of them, and the others not.
+constexpr Duration kBelieveInDisksFor = 1min;
 
 }  // namespace
 
 void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat) {
-  if (heartbeat.pool_has_disks()) store_.NoteDisksInPool();
+  if (heartbeat.pool_has_disks()) heard_of_disks_ = loop_.Now();
+  store_.NoteDisksInPool(loop_.Now() < heard_of_disks_ + kBelieveInDisksFor);
   store_.NoteQuotasRevision(heartbeat.quotas_revision());
   if (!heartbeat.quotas_in_doubt())
     revision_witnessed_ = std::max(revision_witnessed_, heartbeat.quotas_revision());
@@ -39,7 +42,8 @@ void Trimmer::TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census
   if (watch == watches_.end() || watch->second.server != server) return;
   if (census == 0) {
     watch->second.gone = trim.gone();
-    watch->second.only_yielding = trim.only_yielding();
+    watch->second.scope = {trim.only_yielding(), trim.for_puts()};
+    watch->second.room = trim.room();
   }
   Report(trim.mark());
 }
@@ -55,17 +59,18 @@ void Trimmer::Report(uint64_t mark) {
 // nothing. A lease would not show that, since it outlasts the wait for a repair. An owner does not wait to
 // tell a draining node that it has been replaced.
 bool Trimmer::CaughtUp() const {
-  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + kSilenceLimit &&
-         !store_.leases().holds().any();
+  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + kSilenceLimit;
 }
 
 void Trimmer::NoteSync(Time oldest) {
   oldest_sync_ = oldest;
+  if (!timer_->pending() && !store_.FollowHolds()) timer_->Set(loop_.Now(), [this] { Run(); });
   if (const bool caught_up = CaughtUp(); std::exchange(caught_up_, caught_up) == caught_up) return;
   for (const auto& [mark, watch] : watches_) Report(mark);
 }
 
 void Trimmer::Run() {
+  if (!store_.FollowHolds()) return timer_->Set(loop_.Now() + kBetweenTurns, [this] { Run(); });
   const bool caught_up = CaughtUp();
   std::map<uint64_t, wire::Message> reports;
   for (int left = kNamespacesPerTurn; left > 0 && !due_.empty(); --left) {
@@ -74,7 +79,10 @@ void Trimmer::Run() {
     if (found == watches_.end()) continue;
     auto& [mark, watch] = *found;
     std::optional<QuotaUse> held(std::in_place);
-    if (caught_up) held = store_.Trim(mark, watch.gone, watch.step, watch.only_yielding);
+    if (caught_up) {
+      held = store_.EndWaivers(mark, watch.room) ? store_.Trim(mark, watch.gone, watch.step, watch.scope)
+                                                 : std::nullopt;
+    }
     if (!held) {
       due_.push_back(mark);
       break;
@@ -84,6 +92,9 @@ void Trimmer::Run() {
     use.set_mark(mark);
     use.set_bytes(held->bytes);
     use.set_gone(held->gone);
+    use.set_growth(held->growth);
+    use.set_yielding_bytes(held->yielding_bytes);
+    use.set_waived_bytes(held->waived_bytes);
     if (!held->next) continue;
     use.set_has_victim(true);
     use.set_victim_yields(held->next->yields);

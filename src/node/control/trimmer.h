@@ -31,8 +31,9 @@ class Trimmer {
   struct Watch {
     uint64_t server = 0;
     uint64_t step = 0;
-    uint64_t gone = 0;  // These two are as in the order that is being carried out.
-    bool only_yielding = false;
+    uint64_t gone = 0;  // These three are as in the order that is being carried out.
+    TrimScope scope = {};
+    uint64_t room = 0;
     bool due = false;
   };
 
@@ -46,6 +47,7 @@ class Trimmer {
   std::deque<uint64_t> due_;
   std::map<uint64_t, uint64_t> censuses_;  // Each server's latest, which reports to it repeat as their id.
   uint64_t revision_witnessed_ = 0;
+  Time heard_of_disks_ = kLongAgo;
   Time drain_ended_ = kLongAgo;
   Time oldest_sync_ = kLongAgo;
   bool caught_up_ = false;  // When that was noted.

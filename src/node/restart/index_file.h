@@ -36,6 +36,8 @@ class IndexReader {
   static Result<IndexReader> Open(const io::Descriptor& file);
 
   bool at_end() const { return rest_.empty(); }
+  ConstBuffer place() const { return rest_; }
+  void GoBackTo(ConstBuffer place) { rest_ = place; }
   // False if the record is damaged. Those after it can still be read, unless the damage is in its length.
   bool Next(google::protobuf::MessageLite& record);
 

@@ -68,7 +68,7 @@ void LeaveInPlace(Objects objects, const std::vector<Piece>& pieces, KeptSlabs& 
   }
   for (KeptObject* kept : objects) {
     for (const Extent& extent : kept->extents)
-      kept->object->AddPages(std::array{RunOf(extent.offset, extent.end(), arena)});
+      kept->pages.push_back(RunOf(extent.offset, extent.end(), arena));
   }
 }
 
@@ -85,12 +85,12 @@ bool GiveUpWhatCannotFit(Objects objects, const Arena& arena, bool with_records)
   const size_t in_whole_slabs = arena.free_pages() & -(arena.slab_bytes() >> arena.page_shift());
   size_t pages = 0, overhead = 0;
   for (KeptObject* kept : objects | std::views::reverse) {
-    const size_t own = arena.PagesFor(kept->object->size());
+    const size_t own = arena.PagesFor(kept->size);
     const size_t loan = with_records ? LoanFor(overhead + kept->overhead, arena) : 0;
     // Without some slack, the ends of slabs that are left unused would keep one more from being empty.
     const size_t room = loan > 0 ? in_whole_slabs - in_whole_slabs / 64 : arena.free_pages();
     if (pages + own + loan > room || loan > most_lent) {
-      kept->object.reset();
+      kept->fits = false;
     } else {
       pages += own;
       overhead += kept->overhead;
@@ -107,15 +107,15 @@ size_t Allocate(std::vector<Piece>& pieces, Arena& arena) {
   storage::PageRuns runs;
   size_t lacking = 0;
   for (Piece& piece : pieces) {
-    const storage::Pin& object = piece.kept->object;
-    if (!object) continue;
+    const KeptObject& object = *piece.kept;
+    if (!object.fits) continue;
     const auto pages_before = [&](uint64_t offset) {
-      return offset < object->size() ? (offset + arena.page_size() - 1) >> arena.page_shift()
-                                     : arena.PagesFor(object->size());
+      return offset < object.size ? (offset + arena.page_size() - 1) >> arena.page_shift()
+                                  : arena.PagesFor(object.size);
     };
     const size_t count = pages_before(piece.offset + piece.source.length) - pages_before(piece.offset);
     piece.first_run = runs.size();
-    if (!arena.Allocate(object->name_space(), count, runs)) lacking += count;
+    if (!arena.Allocate(object.name_space, count, runs)) lacking += count;
     piece.end_run = runs.size();
     by_offset.push_back(&piece);
   }
@@ -125,34 +125,35 @@ size_t Allocate(std::vector<Piece>& pieces, Arena& arena) {
   }
   std::ranges::sort(by_offset, {}, &Piece::offset);
   for (const Piece* piece : by_offset)
-    piece->kept->object->AddPages(std::span(runs.begin() + piece->first_run, runs.begin() + piece->end_run));
+    std::copy(runs.begin() + piece->first_run, runs.begin() + piece->end_run,
+              std::back_inserter(piece->kept->pages));
   return 0;
 }
 
 void GiveUpOldest(Objects objects, size_t pages, const Arena& arena) {
   for (auto kept = objects.begin(); kept != objects.end() && pages > 0; ++kept) {
-    if (const storage::Pin object = std::exchange((*kept)->object, nullptr))
-      pages -= std::min(pages, arena.PagesFor(object->size()));
+    if (std::exchange((*kept)->fits, false)) pages -= std::min(pages, arena.PagesFor((*kept)->size));
   }
 }
 
-void Copy(const std::vector<Piece>& pieces, KeptSlabs& slabs, Arena& arena) {
+void Copy(const std::vector<Piece>& pieces, KeptSlabs& slabs, const std::shared_ptr<Arena>& arena) {
   auto piece = pieces.begin();
   for (; !slabs.by_index.empty(); slabs.by_index.erase(slabs.by_index.begin())) {
     const auto& [index, slab] = *slabs.by_index.begin();
     const auto mapped = io::MappedRange::Map(slab.descriptor, io::MappedRange::Access::kRead);
     RW_CHECK(mapped.has_value());
     for (; piece != pieces.end() && piece->source.offset / slabs.slab_bytes == index; ++piece) {
-      if (!piece->kept->object) continue;
-      const storage::StoredObject& object = *piece->kept->object;
+      if (!piece->kept->fits) continue;
+      storage::StoredObject object(arena, piece->kept->pages, piece->kept->size);
       const std::byte* from = mapped->bytes().data() + piece->source.offset % slabs.slab_bytes;
       const uint64_t end = std::min(object.size(), piece->offset + piece->source.length);
       for (uint64_t offset = piece->offset; offset < end;) {
         const Buffer to = object.At(offset, std::min(end, offset + kBytesPerCopy));
         std::memcpy(to.data(), from + (offset - piece->offset), to.size());
-        arena.NoteFilled(to.data());
+        arena->NoteFilled(to.data());
         offset += to.size();
       }
+      object.ReleasePages();
     }
   }
 }
@@ -165,17 +166,16 @@ bool KeptSlabs::Hold(const Extent& extent) const {
          extent.offset % slab_bytes <= slab->second.bytes - extent.length;
 }
 
-void PlaceObjects(Objects objects, KeptSlabs slabs, Arena& arena, bool smaller) {
+void PlaceObjects(Objects objects, KeptSlabs slabs, const std::shared_ptr<Arena>& arena, bool smaller) {
   std::vector<Piece> pieces = PiecesInMemoryOrder(objects);
-  const bool needs_empty_slabs = GiveUpWhatCannotFit(objects, arena, smaller);
-  const bool all_fit =
-      std::ranges::all_of(objects, [](const KeptObject* kept) { return kept->object != nullptr; });
-  if (all_fit && !needs_empty_slabs && MayStayInPlace(pieces, slabs, arena))
-    return LeaveInPlace(objects, pieces, slabs, arena);
+  const bool needs_empty_slabs = GiveUpWhatCannotFit(objects, *arena, smaller);
+  const bool all_fit = std::ranges::all_of(objects, &KeptObject::fits);
+  if (all_fit && !needs_empty_slabs && MayStayInPlace(pieces, slabs, *arena))
+    return LeaveInPlace(objects, pieces, slabs, *arena);
   spdlog::info(
       "this node's settings lay its memory out differently, so it copies what it kept before it serves");
   // Each namespace that has slabs of its own leaves a part of one unused.
-  while (const size_t lacking = Allocate(pieces, arena)) GiveUpOldest(objects, lacking, arena);
+  while (const size_t lacking = Allocate(pieces, *arena)) GiveUpOldest(objects, lacking, *arena);
   Copy(pieces, slabs, arena);
 }
 

@@ -1,6 +1,8 @@
 // Gives the objects that a node's predecessor left their pages in its own arena.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <span>
 #include <vector>
@@ -9,10 +11,14 @@
 
 namespace rangewell::node {
 
+// Most have nothing on the heap. The store's records would be strewn among that, and keep it resident.
 struct KeptObject {
-  storage::Pin object;          // It has no pages yet. Null once it has been found not to fit.
-  std::vector<Extent> extents;  // In the predecessor's arena. Each lies in one slab.
-  size_t overhead = 0;          // About what it will take of the allowance.
+  std::string_view name_space;
+  uint64_t size = 0;
+  absl::InlinedVector<Extent, 1> extents = {};  // In the predecessor's arena. Each lies in one slab.
+  storage::PageRuns pages = {};                 // Once it has been placed,
+  bool fits = true;                             // unless it has been found not to fit.
+  size_t overhead = 0;                          // About what it will take of the allowance.
 };
 
 struct KeptSlabs {
@@ -25,6 +31,7 @@ struct KeptSlabs {
 // The objects come in the order in which they should be given up, if not all fit. If the arena is laid out
 // like the predecessor's, they stay where they are. Otherwise they are copied, a slab at a time.
 // In a `smaller` arena their records must fit too.
-void PlaceObjects(std::span<KeptObject* const> objects, KeptSlabs slabs, storage::Arena& arena, bool smaller);
+void PlaceObjects(std::span<KeptObject* const> objects, KeptSlabs slabs,
+                  const std::shared_ptr<storage::Arena>& arena, bool smaller);
 
 }  // namespace rangewell::node

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <deque>
+#include <set>
 
 #include "node/restart/index_file.h"
 #include "node/restart/kept_memory.h"
@@ -13,9 +13,8 @@ namespace rangewell::node {
 namespace {
 
 struct KeptReplica : KeptObject {
-  Holding holding;
-  uint32_t followers = 0;
-  bool has_marks = false;  // Unless a release with other marks left it.
+  int64_t last_used_ns = 0;
+  ConstBuffer place = {};  // In the index, which is read again once it has pages.
 };
 
 // Works for a kept::Replica and a kept::Failure.
@@ -34,33 +33,48 @@ KeptSlabs SlabsOf(const kept::Header& header, std::span<io::Descriptor> descript
   return slabs;
 }
 
-std::optional<KeptReplica> Parse(kept::Replica& record, const KeptSlabs& slabs,
-                                 const std::shared_ptr<storage::Arena>& arena) {
+// It has no pages yet. Null if the record is damaged.
+Pin ObjectOf(kept::Replica& record, const std::shared_ptr<storage::Arena>& arena) {
   Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*record.mutable_manifest()), record.digest());
-  if (!manifest || !IsQualifiedKey(record.key())) return std::nullopt;
-  KeptReplica replica{.holding = HoldingOf(record, Stage::kPublished), .followers = record.followers()};
+  if (!manifest || !IsQualifiedKey(record.key())) return nullptr;
+  auto object = std::make_shared<StoredObject>(arena, storage::PageRuns(), manifest->size(),
+                                               std::string(NamespaceOf(record.key())));
+  object->set_manifest(std::move(manifest));
+  return object;
+}
+
+std::optional<KeptObject> Measure(kept::Replica& record, const KeptSlabs& slabs,
+                                  const std::shared_ptr<storage::Arena>& arena,
+                                  std::set<std::string>& name_spaces) {
+  const Pin object = ObjectOf(record, arena);
+  if (!object) return std::nullopt;
+  KeptObject kept{*name_spaces.insert(object->name_space()).first, object->size()};
   uint64_t bytes = 0;
   for (int i = 0; i + 1 < record.extents_size(); i += 2) {
-    if (!slabs.Hold(replica.extents.emplace_back(record.extents(i), record.extents(i + 1))))
+    if (!slabs.Hold(kept.extents.emplace_back(Extent{record.extents(i), record.extents(i + 1)})))
       return std::nullopt;
     bytes += record.extents(i + 1);
   }
-  if (bytes < manifest->size()) return std::nullopt;
-  replica.holding.replica_set.assign(record.replica_set().begin(), record.replica_set().end());
-  replica.holding.size = manifest->size();
-  replica.holding.origin = wire::OriginOf(record.origin());
-  replica.holding.charge = static_cast<storage::Charge>(
+  if (bytes < kept.size) return std::nullopt;
+  kept.overhead = storage::Allowance::OverheadOf(record.key(), storage::MemoryTier::TablesOf(*object));
+  return kept;
+}
+
+void Adopt(const kept::Replica& record, Pin object, Store& store) {
+  Holding holding = HoldingOf(record, Stage::kPublished);
+  holding.replica_set.assign(record.replica_set().begin(), record.replica_set().end());
+  holding.size = object->size();
+  holding.origin = wire::OriginOf(record.origin());
+  holding.charge = static_cast<storage::Charge>(
       std::min(record.charge(), static_cast<uint32_t>(storage::Charge::kWaived)));
-  replica.holding.last_used = Time(Duration(record.last_used_ns()));
-  replica.object = std::make_shared<StoredObject>(arena, storage::PageRuns(), manifest->size(),
-                                                  std::string(NamespaceOf(record.key())));
-  StoredObject& object = *replica.object;
-  object.set_manifest(std::move(manifest));
-  const std::span marks(record.marks().data(), record.marks().size());
-  replica.has_marks = marks.size() == object.marks().size();
-  if (replica.has_marks) object.SetTables(marks, object.manifest(), object.manifest_checksum());
-  replica.overhead = storage::Allowance::OverheadOf(record.key(), storage::MemoryTier::TablesOf(object));
-  return replica;
+  holding.last_used = Time(Duration(record.last_used_ns()));
+  if (const std::span marks(record.marks().data(), record.marks().size());
+      marks.size() == object->marks().size()) {
+    object->SetTables(marks, object->manifest(), object->manifest_checksum());
+  } else {  // A release with other marks left it.
+    for (size_t part = 0; part < object->parts().count(); ++part) object->Mark(part);
+  }
+  store.Adopt(holding, std::move(object), record.followers());
 }
 
 void TellOfDrives(const kept::Header& header, Store::Disk& disk) {
@@ -103,31 +117,37 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   if (store.disk() != nullptr) TellOfDrives(header, *store.disk());
   KeptSlabs slabs = SlabsOf(header, std::span(memory).subspan(1));
 
-  std::deque<KeptReplica> replicas;
-  std::vector<KeptObject*> oldest_first;
-  for (kept::Replica record; !index->at_end();) {
+  std::set<std::string> name_spaces;
+  std::vector<KeptReplica> replicas;
+  kept::Replica record;
+  while (!index->at_end()) {
+    const ConstBuffer place = index->place();
     if (!index->Next(record)) continue;
-    if (std::optional<KeptReplica> replica = Parse(record, slabs, arena)) {
-      oldest_first.push_back(&replicas.emplace_back(std::move(*replica)));
+    if (std::optional<KeptObject> kept = Measure(record, slabs, arena, name_spaces)) {
+      replicas.push_back({std::move(*kept), record.last_used_ns(), place});
     } else {
       Report(observer, ReplicaEvent::kDamaged, HoldingOf(record, Stage::kPublished));
     }
   }
   memory.clear();
-  std::ranges::stable_sort(
-      oldest_first, {}, [](KeptObject* kept) { return static_cast<KeptReplica*>(kept)->holding.last_used; });
-  PlaceObjects(oldest_first, std::move(slabs), *arena, /*smaller=*/store.capacity() < header.capacity());
+  std::vector<KeptObject*> oldest_first;
+  oldest_first.reserve(replicas.size());
+  for (KeptReplica& replica : replicas) oldest_first.push_back(&replica);
+  std::ranges::stable_sort(oldest_first, {},
+                           [](KeptObject* kept) { return static_cast<KeptReplica*>(kept)->last_used_ns; });
+  PlaceObjects(oldest_first, std::move(slabs), arena, /*smaller=*/store.capacity() < header.capacity());
 
   for (KeptObject* kept : oldest_first) {
-    auto& replica = static_cast<KeptReplica&>(*kept);
-    if (!replica.object) {
-      Report(observer, ReplicaEvent::kEvicted, replica.holding);
-      if (observer && store.disk() != nullptr) store.disk()->NoteEvictedAtStart(replica.holding.version);
-      continue;
+    index->GoBackTo(static_cast<KeptReplica*>(kept)->place);
+    RW_CHECK(index->Next(record));  // The index is sealed.
+    if (kept->fits) {
+      Pin object = ObjectOf(record, arena);
+      object->AddPages(kept->pages);
+      Adopt(record, std::move(object), store);
+    } else if (observer) {
+      Report(observer, ReplicaEvent::kEvicted, HoldingOf(record, Stage::kPublished));
+      if (store.disk() != nullptr) store.disk()->NoteEvictedAtStart(wire::VersionOf(record.version()));
     }
-    for (size_t part = 0; !replica.has_marks && part < replica.object->parts().count(); ++part)
-      replica.object->Mark(part);
-    store.Adopt(replica.holding, std::move(replica.object), replica.followers);
   }
   std::vector<Holding> failures;
   for (const kept::Failure& failure : header.failures())

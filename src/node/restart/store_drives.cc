@@ -81,7 +81,11 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   } else if (!IsOfTheSamePut(*replica, holding)) {
     return;
   }
+  const StoredObject* object = store_.memory_.ObjectOf(*replica);
+  if (object != nullptr && object->manifest() && object->manifest()->bytes() == manifest->bytes())
+    copy->manifest = object->manifest();
   tier_.Adopt(*replica, std::move(copy));
+  if (tier_.Open(*replica)) NoteSharing(*replica);
   if (replica->memory != nullptr) store_.yielding_.Add(*replica);
   if (evicted_at_start_.erase(holding.version) > 0) store_.Observe(ReplicaEvent::kRecovered, *replica, {});
   if (used) tier_.NoteUse(*replica);

@@ -250,20 +250,32 @@ void DiskLog::ContinueLabels() {
   label->run = run_;
   label->spent = wear_.Spent(owner_.Now());
   const auto write = [this, label](const Drive::Done& then) {
-    const Drive::Done flushed = [this, label, then](int error) {
-      if (error != 0) return then(error);
-      std::optional<BlockBuffer> frame = EncodeLabel(geometry_, *label);
-      if (frame) return WriteFrame(geometry_.EndOfLabel(label_slot_), std::move(*frame), FlushAnd(then));
-      if (label_tried_ == labelled_)
-        spdlog::error("{} is too small to keep its objects through a restart in a pool with so many shards",
-                      name());
-      then(EFBIG);
-    };
-    FlushAnd(flushed)(0);
+    FlushAnd([this, label, then](int error) { error != 0 ? then(error) : WriteLabelFrame(*label, then); })(0);
   };
   if (summarized_ < summary_.size() && !summary_is_bad_) return SummarizeAndLabel(write, end);
   // A summary may be on its way.
   Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = [write, end](int) { write(end); }}));
+}
+
+void DiskLog::WriteLabelFrame(const Label& label, const Drive::Done& then) {
+  std::optional<BlockBuffer> frame = EncodeLabel(geometry_, label);
+  if (!frame) {
+    if (label_tried_ == labelled_)
+      spdlog::error("{} is too small to keep its objects through a restart in a pool with so many shards",
+                    name());
+    return then(EFBIG);
+  }
+  bool& in_middle = label_in_middle_.at(label_slot_);
+  if (labels_failed_ >= kFailuresOfABadBlock) {
+    in_middle = !in_middle;
+    labels_failed_ = 0;
+  }
+  in_middle &= frame->bytes().size() <= geometry_.label_blocks / 2 * kBlockBytes;
+  const uint64_t end = in_middle ? geometry_.MiddleOfLabel(label_slot_) : geometry_.EndOfLabel(label_slot_);
+  WriteFrame(end, std::move(*frame), FlushAnd([this, then](int error) {
+               labels_failed_ = error != 0 ? labels_failed_ + 1 : 0;
+               then(error);
+             }));
 }
 
 // A summary that keeps failing, also just after a label has been written, lies in a bad block. Its segment

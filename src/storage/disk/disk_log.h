@@ -4,6 +4,7 @@
 // object only while it copies a buffer's worth, so it never keeps a put from that memory.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <map>
@@ -91,8 +92,10 @@ class DiskLog {
   // Reads blocks. `check` is then called if they were read and are still the object's, and says whether they
   // are right. `done` says whether all that was so. The owner has heard of it if they are wrong.
   // If they could not be read, the log goes on trying by itself.
-  void Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
-            std::function<void(bool)> done);
+  // It gives a number for Abandon, after which a read that has yet to reach the drive never does.
+  uint64_t Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+                std::function<void(bool)> done);
+  void Abandon(uint64_t read);
   // As more is waiting to be read, first nothing should be read ahead, then no further read should begin, and
   // last no further request of a read that has begun.
   bool has_room_to_read_ahead() const;
@@ -135,7 +138,17 @@ class DiskLog {
     Drive::Done then = {};                    // Once those before it have too.
   };
 
+  struct QueuedRead {
+    DiskPin copy;
+    std::vector<Drive::Transfer> transfers;
+    std::function<bool()> check;
+    uint64_t bytes = 0;
+    Time asked;
+  };
+
   void Pump();
+  void SubmitReads();
+  void EndRead(uint64_t number, const QueuedRead& read, int error);
   void BeginSegment();
   bool Fill(Write& write);
   bool TakeNext();
@@ -146,6 +159,7 @@ class DiskLog {
   void WriteSummary(Drive::Done then = {});
   void ContinueLabels();
   void SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end);
+  void WriteLabelFrame(const Label& label, const Drive::Done& then);
   void EndLabel(uint64_t number, uint64_t saves, int error);
   void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
   void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
@@ -185,9 +199,11 @@ class DiskLog {
   std::atomic<int> writes_waiting_ = 0;  // With flushes.
   std::atomic<int> writes_still_ = 0;
 
-  std::mutex reads_mutex_;  // Guards the next two, and changes of `stalled_`.
+  std::mutex reads_mutex_;  // Guards the next four, and changes of `stalled_`.
   std::map<uint64_t, std::function<void(bool)>> reads_;
   uint64_t last_read_ = 0;
+  std::map<uint64_t, QueuedRead> queued_reads_;
+  uint64_t bytes_submitted_ = 0;
 
   // Only the drive's callbacks use these.
   WearBudget wear_;
@@ -207,9 +223,11 @@ class DiskLog {
   uint64_t saves_in_next_label_ = 0;
   std::optional<Label> next_label_;
   bool labelling_ = false;
-  int label_slot_ = 0;        // For the next.
-  uint64_t last_asked_ = 0;   // The number of the last label that it was given,
-  std::string last_control_;  // and what was in that.
+  std::array<bool, 2> label_in_middle_ = {};  // By slot.
+  int labels_failed_ = 0;                     // In a row, at one place.
+  int label_slot_ = 0;                        // For the next.
+  uint64_t last_asked_ = 0;                   // The number of the last label that it was given,
+  std::string last_control_;                  // and what was in that.
   uint64_t last_stored_ = 0;  // The number on the drive is higher, if the drive came with a higher one.
   KeptLabel durable_;         // Without a frame.
   bool moves_unflushed_ = false;

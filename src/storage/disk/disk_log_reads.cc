@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kReadAheadBelow = 32 * kMiB;
 constexpr uint64_t kBeginReadsUpTo = 96 * kMiB;
 constexpr uint64_t kMaxBytesBeingRead = 128 * kMiB;
+// What the drive has been given cannot be called back. This is over 2 ms of work for a fast one.
+constexpr uint64_t kSubmitReadsBelow = 16 * kMiB;
 // Each keeps the buffer of its read. Others get their turn when they are next asked for.
 constexpr size_t kMaxSuspects = 16;
 
@@ -24,34 +26,60 @@ bool DiskLog::overloaded(bool read_has_begun) const {
   return bytes_being_read_ > (read_has_begun ? kMaxBytesBeingRead : kBeginReadsUpTo);
 }
 
-void DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
-                   std::function<void(bool)> done) {
+uint64_t DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+                       std::function<void(bool)> done) {
   uint64_t bytes = 0;
   for (const Drive::Transfer& transfer : transfers) bytes += transfer.bytes.size();
   bytes_being_read_ += bytes;
-  counters_.bytes_read += bytes;
   std::unique_lock lock(reads_mutex_);
   const uint64_t number = ++last_read_;
   reads_.emplace(number, std::move(done));
+  queued_reads_.emplace(
+      number, QueuedRead{std::move(copy), std::move(transfers), std::move(check), bytes, owner_.Now()});
   lock.unlock();
-  Drive::Done ended = [this, number, copy = std::move(copy), transfers, check = std::move(check), bytes,
-                       began = owner_.Now()](int error) {
-    bytes_being_read_ -= bytes;
-    counters_.read_waits.Add(owner_.Now() - began);
-    const bool failed = error != 0 && error != Drive::kCutShort;
-    if (failed) {
-      Reread(copy, transfers, check, error);
-    } else if (!stalled_ || owner_.Now() < began + kStalledAfter) {
-      NoteAnswer();
-    } else if (!std::exchange(probing_, true)) {
-      Probe(transfers, check);
-    }
-    std::unique_lock ending(reads_mutex_);
-    const auto reading = reads_.extract(number);
-    ending.unlock();
-    if (reading) reading.mapped()(!failed && Judge(*copy, error, check));
-  };
-  drive_->Submit(std::move(transfers), std::move(ended));
+  SubmitReads();
+  return number;
+}
+
+void DiskLog::Abandon(uint64_t read) {
+  std::lock_guard lock(reads_mutex_);
+  const auto queued = queued_reads_.extract(read);
+  if (!queued) return;
+  bytes_being_read_ -= queued.mapped().bytes;
+  reads_.erase(read);
+}
+
+void DiskLog::SubmitReads() {
+  std::unique_lock lock(reads_mutex_);
+  while (!queued_reads_.empty() && bytes_submitted_ < kSubmitReadsBelow) {
+    auto next = queued_reads_.extract(queued_reads_.begin());
+    bytes_submitted_ += next.mapped().bytes;
+    lock.unlock();
+    counters_.bytes_read += next.mapped().bytes;
+    std::vector<Drive::Transfer> transfers = next.mapped().transfers;
+    drive_->Submit(std::move(transfers),
+                   std::bind_front(&DiskLog::EndRead, this, next.key(), std::move(next.mapped())));
+    lock.lock();
+  }
+}
+
+void DiskLog::EndRead(uint64_t number, const QueuedRead& read, int error) {
+  bytes_being_read_ -= read.bytes;
+  counters_.read_waits.Add(owner_.Now() - read.asked);
+  const bool failed = error != 0 && error != Drive::kCutShort;
+  if (failed) {
+    Reread(read.copy, read.transfers, read.check, error);
+  } else if (!stalled_ || owner_.Now() < read.asked + kStalledAfter) {
+    NoteAnswer();
+  } else if (!std::exchange(probing_, true)) {
+    Probe(read.transfers, read.check);
+  }
+  std::unique_lock lock(reads_mutex_);
+  bytes_submitted_ -= read.bytes;
+  const auto reading = reads_.extract(number);
+  lock.unlock();
+  SubmitReads();
+  if (reading) reading.mapped()(!failed && Judge(*read.copy, error, read.check));
 }
 
 // An error here is the drive's last word on those blocks.
@@ -115,7 +143,9 @@ void DiskLog::GiveUpReads() {
   if (still_ == 0 || recovering_) return;  // It has just answered, or has no readers yet.
   const bool was_stalled = stalled_.exchange(true);
   const auto given_up = std::exchange(reads_, {});
+  const auto never_begun = std::exchange(queued_reads_, {});
   lock.unlock();
+  for (const auto& [number, read] : never_begun) bytes_being_read_ -= read.bytes;
   if (!was_stalled) spdlog::error("{} does not answer. Until it does, its objects cannot be read", name());
   counters_.errors += given_up.size();
   for (const auto& [number, done] : given_up) done(false);

@@ -77,6 +77,8 @@ class DiskRead::Window {
     if (on_end_ && state_ != kReading) std::exchange(on_end_, nullptr)();
   }
 
+  uint64_t number() const { return number_; }  // Of its read.
+  void set_number(uint64_t number) { number_ = number; }
   State state() const { return state_; }
   const std::vector<Piece>& pieces() const { return pieces_; }
 
@@ -142,6 +144,7 @@ class DiskRead::Window {
   std::vector<Span> spans_;
   std::vector<Run> runs_;
   uint64_t blocks_ = 0;
+  uint64_t number_ = 0;
   std::optional<BlockBuffer> buffer_;
   // The drive's callback writes these two before it sets the state.
   std::array<uint32_t, kMaxBlocksInPart> marks_{};
@@ -165,7 +168,10 @@ DiskRead::DiskRead(DiskPin copy, std::vector<Extent> extents)
 }
 
 DiskRead::~DiskRead() {
-  for (const auto& window : windows_) window->WhenEnded(nullptr);
+  for (const auto& window : windows_) {
+    window->WhenEnded(nullptr);
+    if (window->state() == Window::kReading) copy_->log.Abandon(window->number());
+  }
 }
 
 bool DiskRead::ready() const {
@@ -193,9 +199,9 @@ void DiskRead::Release() {
   while (windows_.size() < kMaxWindows && !walk_.done()) {
     if (!windows_.empty() && !copy_->log.has_room_to_read_ahead()) break;
     const auto window = windows_.emplace_back(std::make_shared<Window>(copy_, walk_));
-    copy_->log.Read(
+    window->set_number(copy_->log.Read(
         copy_, window->Transfers(), [window] { return window->Check(); },
-        [window](bool succeeded) { window->End(succeeded); });
+        [window](bool succeeded) { window->End(succeeded); }));
   }
 }
 

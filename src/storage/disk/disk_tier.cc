@@ -122,7 +122,7 @@ bool DiskTier::IsTooLateToMove(const Replica& replica) const {
 }
 
 void DiskTier::NoteCharge(Replica& replica) {
-  replica.charge == Charge::kWaived ? outgoing_.Remove(replica) : outgoing_.Add(replica);
+  replica.exempt() ? outgoing_.Remove(replica) : outgoing_.Add(replica);
 }
 
 bool DiskTier::StopAwaitingRoom() {
@@ -182,7 +182,15 @@ void DiskTier::DropCopy(Entry& entry) {
     heap_bytes_ -= HeapBytesOf(*entry.replica, *entry.copy);
   }
   heap_being_saved_ -= std::exchange(entry.heap_reserved, 0);
+  shared_heap_bytes_ -= std::exchange(entry.heap_shared, 0);
   entry.copy.reset();
+}
+
+void DiskTier::NoteShared(const Replica& replica, bool shared) {
+  Entry& entry = entries_.at(replica.version);
+  const size_t bytes =
+      shared ? sizeof(Replica) + replica.key().size() + entry.copy->manifest->bytes().size() : 0;
+  shared_heap_bytes_ += bytes - std::exchange(entry.heap_shared, bytes);
 }
 
 void DiskTier::Erase(Replica& replica) {

@@ -111,6 +111,8 @@ class DiskTier {
   size_t copies() const { return copies_; }
   uint64_t bytes() const { return bytes_; }
   size_t heap_bytes() const { return heap_bytes_; }
+  size_t shared_heap_bytes() const { return shared_heap_bytes_; }  // Those that memory counts too.
+  void NoteShared(const Replica& replica, bool shared);  // Whether memory has its copy's very manifest.
   const DiskCounters& counters() const { return counters_; }
 
  private:
@@ -124,8 +126,9 @@ class DiskTier {
     Hook in_queue;             // While it is outgoing,
     Queue* queue = nullptr;    // and in which.
     size_t heap_reserved = 0;  // While it is being saved.
-    Hook on_drive;             // Once it has been saved,
-    Hook in_share;             // as is this.
+    size_t heap_shared = 0;
+    Hook on_drive;  // Once it has been saved,
+    Hook in_share;  // as is this.
 
     bool saved() const { return on_drive.is_linked(); }
   };
@@ -168,13 +171,14 @@ class DiskTier {
   DiskCounters counters_;
   std::deque<OnDrive> drives_;
   Queue waiting_, awaiting_room_, saving_, saved_, declined_;
-  AgeOrder outgoing_;                 // But for the waived, which are leaving their quota without being lost.
+  AgeOrder outgoing_;                 // But for those that are exempt from their quota.
   std::map<Version, Entry> entries_;  // Those that are outgoing or have a copy.
   const size_t heap_limit_;
   size_t heap_being_saved_ = 0;
   size_t copies_ = 0;
   uint64_t bytes_ = 0;
   size_t heap_bytes_ = 0;
+  size_t shared_heap_bytes_ = 0;
 };
 
 }  // namespace rangewell::storage

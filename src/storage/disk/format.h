@@ -8,9 +8,9 @@
 // Segments are written from start to end, and reused oldest first. An object that does not fit in one goes on
 // in the next. It has a mark for each block (see storage/residues.h), unless its parts are single blocks.
 // The segment that is being written has a summary of what it held at the last label. Labels go to the two
-// places in turn, so one that is torn leaves the other.
-// The three messages of disk.proto are each in a *frame*: whole blocks that end with the message, its length,
-// the format's version, a checksum and a magic number.
+// places in turn, so one that is torn leaves the other. If the end of a place cannot be written, its label
+// ends in the middle. The three messages of disk.proto are each in a *frame*: whole blocks that end with the
+// message, its length, the format's version, a checksum and a magic number.
 #pragma once
 
 #include <optional>
@@ -33,6 +33,7 @@ struct Geometry {
   uint64_t label_blocks = 0;
 
   uint64_t EndOfLabel(int slot) const { return (slot + 1) * label_blocks * kBlockBytes; }
+  uint64_t MiddleOfLabel(int slot) const { return (slot * label_blocks + label_blocks / 2) * kBlockBytes; }
   uint64_t OffsetOf(uint64_t sequence, uint64_t block) const {
     return (2 * label_blocks + sequence % segment_count * segment_blocks + block) * kBlockBytes;
   }

@@ -24,16 +24,27 @@ class Scan : public std::enable_shared_from_this<Scan> {
     ReadFrame(geometry_.EndOfLabel(slot), geometry_.label_blocks, [this, slot](ConstBuffer frame) {
       std::optional<Label> label = DecodeLabel(frame, geometry_);
       if (label && (!found_.label || label->number > found_.label->number)) found_ = {std::move(label), slot};
-      if (slot == 0) return ReadLabel(1);
+      slot == 0 ? ReadLabel(1) : ReadMiddleOfLabel(0);
+    });
+  }
+
+ private:
+  using OnRead = std::function<void(ConstBuffer)>;  // Is given nothing if the blocks are bad.
+
+  // An older release does not look there, and may have begun another log since.
+  void ReadMiddleOfLabel(int slot) {
+    ReadFrame(geometry_.MiddleOfLabel(slot), geometry_.label_blocks / 2, [this, slot](ConstBuffer frame) {
+      std::optional<Label> label = DecodeLabel(frame, geometry_);
+      const std::optional<Label>& other = found_.label;
+      if (label && (!other || (label->log_id == other->log_id && label->number > other->number)))
+        found_ = {std::move(label), slot};
+      if (slot == 0) return ReadMiddleOfLabel(1);
       if (!found_.label) return done_({});
       geometry_.log_id = found_.label->log_id;
       TakeKeptLabel();
       for (size_t i = 0; i < kSegmentsAtOnce; ++i) ReadNextSegment();
     });
   }
-
- private:
-  using OnRead = std::function<void(ConstBuffer)>;  // Is given nothing if the blocks are bad.
 
   // Any other label is from before the last that the earlier run knew of, or from a run elsewhere.
   void TakeKeptLabel() {

@@ -23,10 +23,10 @@ namespace rangewell::storage {
 // Every call is made under the lock that reads need, so none may pass over all the replicas.
 class EvictionPolicy {
  public:
-  enum class Kind { kAny, kNotWaived, kSavable };
+  enum class Kind { kAny, kNotExempt, kSavable };
   static constexpr size_t kKinds = 3;
   static bool Is(const Replica& replica, Kind kind) {
-    if (kind == Kind::kNotWaived) return replica.charge != Charge::kWaived;
+    if (kind == Kind::kNotExempt) return !replica.exempt();
     // A drive may still decline it, by the exact size of its manifest.
     return kind == Kind::kAny ||
            (replica.size >= kBlockBytes && replica.overhead <= replica.size / 7 + kBlockBytes);

@@ -47,25 +47,31 @@ void Namespaces::SetInMemory(const Replica& replica, bool in_memory) {
     in_memory ? void(by_size_.insert(place)) : void(by_size_.erase(place));
   if (const auto watch = watches_.find(replica.mark()); !in_memory && watch != watches_.end())
     watch->second.gone += replica.size;
-  if (Counts(replica.replica_set, replica.charge))
+  if (Counts(replica, replica.replica_set))
     AddCountedBytes(replica.mark(), in_memory ? replica.size : -replica.size, /*urgent=*/false);
 }
 
-void Namespaces::SetCharge(Replica& replica, Charge charge) {
+void Namespaces::SetCharge(Replica& replica, Charge charge, bool held) {
   SetInMemory(replica, false);
   replica.charge = charge;
+  replica.held = held;
   SetInMemory(replica, true);
 }
 
-bool Namespaces::Counts(const ReplicaSet& replica_set, Charge charge) const {
-  return charge != Charge::kWaived &&
-         (replica_set.empty() || std::ranges::count(replica_set, incarnation_) > 0);
+void Namespaces::CountGrowth(const Replica& replica, bool put) {
+  const auto watch = watches_.find(replica.mark());
+  if (watch != watches_.end() && Counts(replica, replica.replica_set))
+    watch->second.growth += static_cast<int64_t>(put ? replica.size : -replica.size);
+}
+
+bool Namespaces::Counts(const Replica& replica, const ReplicaSet& replica_set) const {
+  return !replica.exempt() && (replica_set.empty() || std::ranges::count(replica_set, incarnation_) > 0);
 }
 
 // Another node is about to count what has become surplus here.
 bool Namespaces::ChangeReplicaSet(const Replica& replica, const ReplicaSet& next) {
-  const bool counts = Counts(next, replica.charge);
-  if (counts == Counts(replica.replica_set, replica.charge)) return false;
+  const bool counts = Counts(replica, next);
+  if (counts == Counts(replica, replica.replica_set)) return false;
   AddCountedBytes(replica.mark(), counts ? replica.size : -replica.size, /*urgent=*/!counts);
   return counts;
 }

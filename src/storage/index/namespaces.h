@@ -40,13 +40,14 @@ class Namespaces {
   void SetInMemory(const Replica& replica, bool in_memory);
   // Before a replica in memory is given another set. Says whether it thereby begins to count.
   bool ChangeReplicaSet(const Replica& replica, const ReplicaSet& next);
-  void SetCharge(Replica& replica, Charge charge);  // For one in memory.
+  void SetCharge(Replica& replica, Charge charge, bool held);  // For one in memory.
+  void CountGrowth(const Replica& replica, bool put);          // Or else it is leaving memory.
   void CountHits(std::string_view key, const Version& version, uint32_t hits);
   void CountEviction(const Replica& replica) { ++At(replica.mark()).figures.evictions; }
 
   Entry& At(uint64_t mark) { return entries_.at(mark); }
   uint64_t FootprintWith(uint64_t mark, size_t pages) const;
-  uint64_t CountedBytes(uint64_t mark) const;  // Those that are in memory, and neither surplus nor waived.
+  uint64_t CountedBytes(uint64_t mark) const;  // Those that are in memory, and neither surplus nor exempt.
   // A few of the largest above that size. Those of up to 4 KiB are left out.
   std::vector<Version> LargestInMemory(uint64_t mark, uint64_t above) const;
   auto LargestFirst() const { return by_footprint_ | std::views::reverse | std::views::values; }
@@ -54,10 +55,12 @@ class Namespaces {
 
   // The bytes that have left memory or been waived, since this was first asked of the namespace.
   uint64_t BytesGone(uint64_t mark) { return watches_[mark].gone; }
+  // As in wire::QuotaUses.
+  int64_t TakeGrowth(uint64_t mark) { return std::exchange(watches_[mark].growth, 0); }
   // Has `on_alarm` called once, when the namespace's counted bytes have changed by `step`, or some have
   // become surplus.
   void SetAlarm(uint64_t mark, uint64_t step) {
-    watches_[mark] = {BytesGone(mark), CountedBytes(mark), step};
+    watches_[mark] = {BytesGone(mark), CountedBytes(mark), step, TakeGrowth(mark)};
   }
 
  private:
@@ -65,10 +68,11 @@ class Namespaces {
     uint64_t gone = 0;
     uint64_t bytes = 0;
     uint64_t step = UINT64_MAX;
+    int64_t growth = 0;
   };
 
   Entry& FindOrAdd(std::string_view key, uint64_t mark);
-  bool Counts(const ReplicaSet& replica_set, Charge charge) const;
+  bool Counts(const Replica& replica, const ReplicaSet& replica_set) const;
   void AddCountedBytes(uint64_t mark, uint64_t change, bool urgent);
 
   const size_t page_size_;

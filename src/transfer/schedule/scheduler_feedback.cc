@@ -23,6 +23,7 @@ constexpr int kLongerInBackground = 3;
 constexpr int kMaxDoublings = 8;
 constexpr int kAverageOver = 16;  // Chunks, or uploads.
 // A relay that is filling may be waiting for its own source. Asking it again shows whether it is alive.
+// The wait doubles each time, since a request for what is on a busy drive loses its place in the queue.
 constexpr Duration kAskFillingRelayAfter = 200ms;
 
 auto FindChunk(JobState& job, uint64_t permit) {
@@ -149,7 +150,8 @@ Decision Scheduler::OnTick(Job& job, uint64_t permit, const Progress& progress, 
   const Duration time_left = job.spec.deadline - now;
   Decision decision{.check_at = now + std::max(timeout, std::min(late, time_left)) / 2};
   if (progress.filling && time_left > now - job.submitted) {
-    decision.abort = silence > timeout + std::min(kAskFillingRelayAfter, time_left / 4);
+    decision.abort =
+        silence > timeout + std::min(kAskFillingRelayAfter * (1 << chunk.aborts_before), time_left / 4);
   } else {
     peers_.NoteLate(peer, chunk.granted, now);
     const auto shunned = [&](const Candidate& source) { return source.peer->breaker.Open(now); };
@@ -162,11 +164,9 @@ Decision Scheduler::OnTick(Job& job, uint64_t permit, const Progress& progress, 
     decision.stalled = std::ranges::all_of(job.sources, shunned);
     decision.abort =
         std::ranges::any_of(job.sources, another) || silence >= std::max(kMaxTimeout, 2 * timeout);
-    if (decision.abort) {
-      job.aborts = std::min(chunk.aborts_before + 1, kMaxDoublings);
-      job.last_abandoned = &peer;
-    }
+    if (decision.abort) job.last_abandoned = &peer;
   }
+  if (decision.abort) job.aborts = std::min(chunk.aborts_before + 1, kMaxDoublings);
   // A chunk that is this late is not using the link, so others may.
   if (!decision.abort && chunk.credit != &peer.probation) {
     Credit& freed = *std::exchange(chunk.credit, &peer.probation);

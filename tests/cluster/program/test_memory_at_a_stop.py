@@ -28,7 +28,8 @@ def heap_and_index(pid: int) -> tuple[int, int]:
     return int(heap[1]) << 10 if heap else 0, index
 
 
-def test_records_are_freed_as_the_index_is_written(start_pool: Callable[..., LocalPool]) -> None:
+@pytest.fixture
+def filled(start_pool: Callable[..., LocalPool]) -> LocalPool:
     cluster = start_pool(nodes=1, metas=1, replicas=1, memory="512MiB")
     with cluster.connect() as pool:
         for first in range(0, COUNT, 2000):
@@ -39,17 +40,33 @@ def test_records_are_freed_as_the_index_is_written(start_pool: Callable[..., Loc
                 ),
                 despite=TRANSIENT,
             )
-    pid = cluster.processes["node:0"]["pid"]
+    return cluster
+
+
+def test_a_successor_takes_no_more_heap(filled: LocalPool) -> None:
+    before, _ = heap_and_index(filled.processes["node:0"]["pid"])
+    filled.send(signal.SIGTERM, "node:0")
+    eventually(lambda: not filled.alive("node:0"))
+    filled.restart("node:0")
+    with filled.connect() as pool:
+        eventually(lambda: pool.read(f"{0:064}"), despite=TRANSIENT)
+    after, _ = heap_and_index(filled.processes["node:0"]["pid"])
+    assert after > COUNT * ATTRIBUTE_BYTES
+    assert after - before < COUNT * 100
+
+
+def test_records_are_freed_as_the_index_is_written(filled: LocalPool) -> None:
+    pid = filled.processes["node:0"]["pid"]
     before = peak = sum(heap_and_index(pid))
     assert before > COUNT * ATTRIBUTE_BYTES
-    cluster.send(signal.SIGTERM, "node:0")
+    filled.send(signal.SIGTERM, "node:0")
 
     def has_ended() -> bool:
         nonlocal peak
         with contextlib.suppress(OSError):
             peak = max(peak, sum(heap_and_index(pid)))
-        return not cluster.alive("node:0")
+        return not filled.alive("node:0")
 
     eventually(has_ended)
-    assert f"left {COUNT} replicas" in (cluster.directory / "node-0.log").read_text()
+    assert f"left {COUNT} replicas" in (filled.directory / "node-0.log").read_text()
     assert peak - before < COUNT * ATTRIBUTE_BYTES / 3

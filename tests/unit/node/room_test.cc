@@ -13,10 +13,12 @@ class RoomTest : public testing::Test {
   static constexpr uint64_t kSize = 100'000;
 
   void Start(uint64_t memory, const std::vector<uint64_t>& drive_sizes) {
-    store_.emplace(std::move(*Arena::Reserve(memory)), Store::Hooks{.on_loss = [] {},
-                                                                    .on_wanted = [](const Version&) {},
-                                                                    .on_preempted = [this] { read_.reset(); },
-                                                                    .now = [this] { return now_; }});
+    store_.emplace(std::move(*Arena::Reserve(memory)),
+                   Store::Hooks{.on_loss = [] {},
+                                .on_wanted = [](const Version&) {},
+                                .on_preempted = [this] { read_.reset(); },
+                                .now = [this] { return now_; },
+                                .on_earlier_expiry = [this] { sweep_due_ = true; }});
     for (const uint64_t size : drive_sizes) drives_.push_back(std::make_shared<storage::FakeDrive>(size));
     if (!drives_.empty()) store_->AddDrives({{drives_.begin(), drives_.end()}, 1e9}, /*log_id=*/1);
   }
@@ -30,7 +32,7 @@ class RoomTest : public testing::Test {
     }
   }
 
-  void Write(Arrival::Cause cause) {
+  void Write(Arrival::Cause cause, std::optional<Age> copy = {}) {
     const uint64_t number = written_++;
     const Version version = VersionFor(number);
     const Pin object = store_->Begin(KeyFor(number), version, size_, cause);
@@ -42,7 +44,7 @@ class RoomTest : public testing::Test {
     for (size_t part = 0; part < checksums.size(); ++part) checksums[part] = object->Mark(part);
     const Manifest::Ptr manifest = Manifest::Make(size_, checksums, attributes_);
     RW_CHECK(store_->Seal(version, *object, manifest) &&
-             store_->Publish(KeyFor(number), version, manifest->Digest(), {}));
+             store_->Publish(KeyFor(number), version, manifest->Digest(), {}, origin_, copy));
   }
 
   void Put(int count) {
@@ -84,11 +86,35 @@ class RoomTest : public testing::Test {
   std::string name_space_ = "space";
   uint64_t size_ = kSize;
   std::string attributes_;
+  Origin origin_;
+  bool sweep_due_ = false;
   uint64_t written_ = 0;
   std::vector<std::shared_ptr<storage::FakeDrive>> drives_;
   std::optional<Store> store_;
   std::shared_ptr<Relay> read_;  // As a reader holds it, until it is cut off.
 };
+
+// The owners are too busy for any news of a sweep.
+TEST_F(RoomTest, WhatHasExpiredTakesNoRoomAndItsNewsKeepsUpWithPuts) {
+  size_ = 4 * kKiB;
+  Start(8 * kMiB, {});
+  store_->SetShardCount(1);
+  store_->SetClocks(std::array{0U}, {.unix_ms = 0, .asked = now_, .heard = now_});
+  Put(1);
+  size_t reported = 0;
+  for (uint64_t round = 0; round < 10; ++round) {
+    origin_.expires_ms = 2000 * round + 1000;
+    Put(1000);
+    now_ += 2s;
+    for (sweep_due_ = true; std::exchange(sweep_due_, false);) store_->SweepExpired(0);
+    reported += store_->TakeLosses().size();
+  }
+  EXPECT_EQ(evictions(), 0U);
+  EXPECT_EQ(store_->stats().replicas, 1U);
+  EXPECT_EQ(reported, 9000U);
+  EXPECT_LE(store_->SweepExpired(999), now_);
+  EXPECT_EQ(store_->SweepExpired(1), kNever);
+}
 
 TEST_F(RoomTest, CopiesFillDrivesOfAnySizesAndOverwriteNothing) {
   Start(4 * kMiB, {16 * kMiB, 16 * kMiB, 96 * kMiB});
@@ -126,7 +152,7 @@ TEST_F(RoomTest, TheNamespaceThatFillsThatAllowanceLosesOnlyItsOwn) {
   name_space_ = "flood";
   size_ = 256 * kKiB;
   attributes_.resize(31 * kKiB);
-  Put(1150);
+  Put(1300);
   EXPECT_GT(evictions(), 0U);
   name_space_ = "space";
   for (uint64_t number = 0; number < 100; ++number) ASSERT_TRUE(store_->Find(VersionFor(number))) << number;
@@ -167,7 +193,7 @@ TEST_F(RoomTest, ReadsTakeNothingOffAFullDrive) {
   const uint64_t before = store_->stats().disk_replicas;
   for (uint64_t number = 0; number < 300; ++number, now_ += 10s) Read(number, 3);
   EXPECT_EQ(store_->stats().disk_replicas, before);
-  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, /*only_yielding=*/true)) RunDrives();
+  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
   EXPECT_EQ(store_->stats().disk_replicas, before);
 }
 
@@ -179,16 +205,18 @@ TEST_F(RoomTest, ObjectsThatFillTheAllowanceBeforeThePagesAreSavedToo) {
   EXPECT_EQ(evictions(), 0U);
 }
 
-// A known issue.
-TEST_F(RoomTest, ADriveWithRoomStillEvictsForTheRecordsOfObjectsThatAreInMemoryToo) {
-  size_ = 256 * kKiB;
-  attributes_.resize(31 * kKiB);
-  Start(16 * kMiB, {512 * kMiB});
+TEST_F(RoomTest, TheRecordsOfObjectsThatAreInBothTiersCountOnce) {
+  size_ = 32 * kKiB;
+  attributes_.resize(4000);
+  Start(512 * kMiB, {512 * kMiB});
   while (evictions() == 0) Put(1);
-  EXPECT_LT(store_->stats().disk_bytes, 384 * kMiB);
-  EXPECT_TRUE(std::ranges::any_of(store_->List(), [&](const Holding& holding) {
-    return store_->Peek(holding.version) && store_->disk()->LogOf(holding.version) != nullptr;
-  }));
+  const size_t base = storage::Allowance::BaseFor(store_->capacity());
+  const storage::DiskTier& tier = store_->disk()->tier();
+  const auto only_on_disk = std::ranges::count_if(
+      store_->List(), [&](const Holding& holding) { return !store_->Peek(holding.version); });
+  const size_t theirs = tier.heap_bytes() / tier.copies() * only_on_disk;
+  EXPECT_GT(theirs, base - base / 16);
+  EXPECT_LT(theirs, base + base / 256);
 }
 
 TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
@@ -200,19 +228,50 @@ TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
   EXPECT_EQ(evictions(), before);
 }
 
-// A known issue.
-TEST_F(RoomTest, AnObjectInUseThatADriveHasStillLeavesMemoryFirstForAQuota) {
+TEST_F(RoomTest, AnObjectInUseThatADriveHasLeavesMemoryForAPutsQuotaOnlyOnceItIsIdle) {
+  StartWithOneInUse(5);
+  const uint64_t mark = MarkOf(VersionFor(0));
+  while (!store_->Trim(mark, 20 * kSize, kMiB, {.for_puts = true})) RunDrives();
+  EXPECT_TRUE(store_->Peek(VersionFor(0)));
+  const uint64_t before = evictions();
+  EXPECT_GT(before, 0U);
+  now_ += 1min;
+  while (!store_->Trim(mark, 21 * kSize, kMiB, {.for_puts = true})) RunDrives();
+  EXPECT_FALSE(store_->Peek(VersionFor(0)));
+  EXPECT_EQ(evictions(), before);
+}
+
+TEST_F(RoomTest, ButAtOnceForAnExcessThatNoPutHasCaused) {
   StartWithOneInUse(5);
   ASSERT_TRUE(store_->Peek(VersionFor(0)));
-  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, /*only_yielding=*/true)) RunDrives();
+  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
   EXPECT_FALSE(store_->Peek(VersionFor(0)));
   EXPECT_TRUE(store_->Peek(VersionFor(written_ - 10)));
+}
+
+TEST_F(RoomTest, AWaivedCopyLeavesMemoryOnceADriveHasRoom) {
+  Start(4 * kMiB, {16 * kMiB});
+  Put(300);
+  for (uint64_t number = 290; number < 300; ++number) store_->Drop(KeyFor(number), VersionFor(number));
+  name_space_ = "copied";
+  Write(Arrival::kRepair, Age());
+  const Version copy = VersionFor(300);
+  while (!store_->Trim(MarkOf(copy), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
+  RunDrives();
+  ASSERT_TRUE(store_->Peek(copy));
+  name_space_ = "space";
+  for (uint64_t number = 0; number < 290; ++number) store_->Drop(KeyFor(number), VersionFor(number));
+  uint64_t no_room = 0;
+  ASSERT_TRUE(store_->EndWaivers(MarkOf(copy), no_room));
+  RunDrives();
+  EXPECT_FALSE(store_->Peek(copy));
+  EXPECT_TRUE(store_->Find(copy));
 }
 
 TEST_F(RoomTest, AnObjectInUseThatYieldsToAQuotaIsNotOverwrittenAsUnread) {
   for (int age = 140; age < 170; age += 2) {
     StartWithOneInUse(age);
-    while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, /*only_yielding=*/true)) RunDrives();
+    while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
     Put(60);
     EXPECT_TRUE(store_->Find(VersionFor(0))) << age;
   }

@@ -719,13 +719,20 @@ TEST_F(StoreWithBadBlock, ADriveThatTakesOnlyLabelsDoesNotGiveUpOneSegmentAfterA
   EXPECT_TRUE(AllAreSound());
 }
 
-// A known issue. To write over the only sound label would put all the drive's objects at risk.
-TEST_F(StoreWithBadBlock, ALabelThatCannotBeWrittenStillStopsAllSaves) {
+TEST_F(StoreWithBadBlock, ALabelThatCannotBeWrittenGoesElsewhere) {
   SpoilBlockBefore(geometry().EndOfLabel(0));
-  PutAndLabel(2);
-  const std::set<uint64_t> saved = Saved();
-  PutAndLabel(300);
-  EXPECT_EQ(Saved(), saved);
+  ExpectTheLogToComeRoundAndOutliveARestart();
+}
+
+TEST_F(StoreWithBadBlock, AndIsFoundThereWhicheverLabelIsTheLast) {
+  SpoilBlockBefore(geometry().EndOfLabel(1));
+  for (const int puts : {40, 40, 41}) {
+    PutAndLabel(puts);
+    const uint64_t last = *Saved().rbegin();
+    EXPECT_GT(last, puts_ - 60);
+    Restart();
+    EXPECT_TRUE(Has(last) && AllAreSound());
+  }
 }
 
 TEST_F(StoreWithDisk, ADriveStaysStalledUntilItAnswersInTime) {
@@ -745,7 +752,7 @@ TEST_F(StoreWithDisk, ADriveStaysStalledUntilItAnswersInTime) {
   EXPECT_TRUE(!log.stalled() && ReadFromDisk(0));
 }
 
-// These two are known issues.
+// A known issue.
 TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsStillNotGivenUp) {
   Start(4 * kMiB, 16 * kMiB);
   Put(), PushOut(Put());
@@ -757,12 +764,17 @@ TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsStillNotGivenUp) {
   }
 }
 
-TEST_F(StoreWithDisk, ReadsThatWereAbandonedStillKeepADriveBusy) {
+TEST_F(StoreWithDisk, ReadsThatWereAbandonedDoNotKeepADriveBusy) {
   Start(8 * kMiB, 32 * kMiB);
   PushOut(Put(2 * kMiB));
   const storage::DiskPin copy = OnDisk(0);
   for (int i = 0; i < 200; ++i) const DiskRead abandoned(copy, {{0, 2 * kMiB}});
-  EXPECT_TRUE(copy->log.overloaded(/*read_has_begun=*/false));
+  EXPECT_TRUE(copy->log.has_room_to_read_ahead());
+  const std::vector<Extent> whole{{0, 2 * kMiB}};
+  DiskRead awaited(copy, whole);
+  EXPECT_TRUE(Finish(awaited, 0, *copy->manifest, whole));
+  EXPECT_LT(store_->disk_counters()->bytes_read, 20 * kMiB);
+  EXPECT_EQ(copy->log.CountStill(), 0);
 }
 
 TEST_F(StoreWithDisk, TakingInWhatAScanHasFoundIsNoStall) {

@@ -217,6 +217,19 @@ TEST_F(Recovery, OnlyTheUnverifiedRestOfAnOverdueChunkIsAskedForAgain) {
   EXPECT_EQ(in_flight.front().permit.chunk.bytes, 24 * kKiB);
 }
 
+TEST_F(Recovery, AChunkWaitsLongerForABusyDriveEachTime) {
+  WarmUp(kTwo);
+  Submit("read", 32 * kKiB, {{"a"}});
+  for (const Duration least : {200ms, 400ms, 800ms}) {
+    const Time sent = now;
+    while (!Tick(in_flight.begin(), {.filling = true}).abort) continue;
+    EXPECT_GE(now - sent, least);
+    EXPECT_LT(now - sent, 2 * least);
+    End(in_flight.begin(), {.outcome = Reply::kAborted, .filling = true});
+    ASSERT_EQ(in_flight.size(), 1u);
+  }
+}
+
 TEST_F(Recovery, AChunkIsKeptIfThisProcessWasTheSlowOne) {
   WarmUp(kTwo);
   Submit("read", 32 * kKiB, kTwo);

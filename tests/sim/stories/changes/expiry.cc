@@ -71,7 +71,7 @@ TEST_P(Expiry, AHolderThatWakesServesNothingBeforeItsSweep) {
   EXPECT_FALSE(sim->Await(read).ok());
 }
 
-TEST_P(Expiry, ManyAtOnceGoAtTheOwnersPaceAndAreMissesMeanwhile) {
+TEST_P(Expiry, ManyAtOnceAreFreedAndAreReportedAtTheOwnersPace) {
   Begin({.nodes = 1, .metas = 1, .replicas = 1});
   for (int i = 0; i < 600; ++i) sim->Put(0, std::to_string(i), 1, 30s).ttl = 5s;
   sim->AwaitCalls();
@@ -81,11 +81,14 @@ TEST_P(Expiry, ManyAtOnceGoAtTheOwnersPaceAndAreMissesMeanwhile) {
   Program& node = sim->nodes()[0];
   Slow(node.id(), Owner("k").id(), 800ms);
   sim->RunFor(expires + 2s - sim->now());
-  EXPECT_GT(node.node->stats().replicas, 200);
+  EXPECT_EQ(node.node->stats().replicas, 1);
   EXPECT_CODE(Read("k", 1), kMiss);
   EXPECT_CODE(Read("stays", 1), kOk);
+  node::Store& store = node.node->store();
+  EXPECT_NE(store.SweepExpired(200), kNever) << "the news of over 200 should still have been waiting";
   Heal();
-  EXPECT_TRUE(sim->RunUntil([&] { return node.node->stats().replicas == 1; }, 3s));
+  sim->RunFor(3s);
+  EXPECT_EQ(store.SweepExpired(0), kNever);
 }
 
 TEST_P(Expiry, ASilentHolderDelaysNoMiss) {

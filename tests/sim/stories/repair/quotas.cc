@@ -463,6 +463,73 @@ TEST_P(QuotaWithDisks, APutAfterADrainEvictsNoMoreThanItAddsButALowerQuotaDoes) 
   for (int i = 32; i < 40; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
 }
 
+TEST_P(QuotaWithDisks, CopiesThatFittedAQuotaAreEvictedForPutsLikeAnyOthers) {
+  Begin({.nodes = 1, .replicas = 1, .drives = 1});
+  LowerQuota(10 * kSize);
+  for (int round = 0; round < 3; ++round) {
+    AddNode(0);
+    Drain(sim->nodes()[round]);
+    for (int i = 0; i < 12; ++i) EXPECT_CODE(Put(std::to_string(100 * round + i)), kOk);
+    sim->RunFor(3s);
+    EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
+  }
+}
+
+TEST_P(QuotaWithDisks, ThoseThatDidNotFitCountAgainOnceThereIsRoom) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Fill(30);
+  LowerQuota(kMemory);
+  Program& added = AddNode(0);
+  Drain(sim->nodes()[0]);
+  sim->RunFor(3s);
+  for (const node::Holding& copy : added.node->store().List()) {
+    if (copy.charge != node::Charge::kWaived) Remove(KeyIn(kNamespace, copy.key).value_or(""));
+  }
+  ExpectNoMoreEvictions(kMemory);
+  for (int i = 0; i < 20; ++i) EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
+  sim->RunFor(3s);
+  EXPECT_LE(BytesHeld(*sim), kMemory);
+}
+
+// On odd seeds some are waived, so the copies that replace them must yield too.
+TEST_P(QuotaWithDisks, CopiesCountInFullOnceTheLastDiskHasLongBeenGone) {
+  Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = 1, .node_memory = kMemory, .drives = 1});
+  const bool waived = GetParam() % 2 == 1;
+  Fill(waived ? 30 : 10);
+  LowerQuota(kMemory);
+  Program& second = AddNode(0);
+  Drain(sim->nodes()[0]);
+  Program& third = AddNode(0);
+  sim->Stop(sim->nodes()[0]);
+  sim->RunFor(12min);
+  Drain(second);
+  ExpectNoMoreEvictions(kMemory);
+  ASSERT_GT(third.node->stats().replicas, 0U);
+  for (const node::Holding& copy : third.node->store().List())
+    EXPECT_EQ(copy.charge == node::Charge::kFull, !waived);
+}
+
+TEST_P(Story, ANodeThatHoldsObjectsBackKeepsThemAndEnforcesAQuotaOnTheRest) {
+  Begin({.nodes = 2, .metas = 1, .replicas = 1, .shards = 1});
+  for (int i = 0; i < 4; ++i) Put(std::to_string(i), /*replicas=*/2);
+  Program& sleeper = sim->nodes()[0];
+  MakeAbsent(sleeper);
+  sim->Kill(sim->nodes()[1]);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->Resume(sleeper);
+  sim->RunFor(30s);
+  ASSERT_TRUE(SetQuota(*sim, 0, 6 * kSize).ok());
+  for (int i = 0; i < 12; ++i) EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
+  sim->RunFor(3s);
+  ASSERT_TRUE(sleeper.InDoubt());
+  EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
+  for (int i = 6; i < 12; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
+  AcceptTheRiskFor("0");
+  sim->RunFor(15s);
+  EXPECT_EQ(BytesHeld(*sim), 6 * kSize);
+}
+
 // On odd seeds the namespace had no quota before.
 TEST_P(QuotaWithDisks, SoDoesOneThatIsLoweredWhileTheNodeIsAway) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
