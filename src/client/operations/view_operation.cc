@@ -50,7 +50,8 @@ ViewOperation::ViewOperation(Context& context, std::string key, std::vector<Exte
 void ViewOperation::Start() {
   if (!context_.local_nodes)
     return End({Code::kUnavailable, "this client does not share memory: read the object instead"});
-  if (context_.views.full())
+  place_ = context_.views.Reserve();
+  if (!place_)
     return End(
         {Code::kBusy, fmt::format("this client has {} views open: release some", OpenViews::kMaxViews)});
   PlacementPtr cached = context_.resolver.Cached(key_, began_);
@@ -138,7 +139,7 @@ void ViewOperation::Fetched(const std::string& node, Result<View> view) {
     context_.tallies.Add(&Counters::views);
     for (const View::Span& span : view->spans)
       context_.tallies.Add(&Counters::bytes_received, span.bytes.size());
-    view->pin = context_.views.Keep(loop(), std::move(fetch_));
+    view->pin = context_.views.Keep(std::move(place_), loop(), std::move(fetch_));
     return Finish(*call_, std::move(view));
   }
   failure_ = view.status();

@@ -31,6 +31,7 @@ class ViewOperation final : public Operation {
   const Time began_;
   const CallPtr<Result<View>> call_;
 
+  OpenViews::Place place_;
   PlacementPtr placement_;
   bool fresh_ = false;     // It was looked up after the call began.
   bool checking_ = false;  // Whether the node that was asked is known to be down.

@@ -1,6 +1,7 @@
 // The views that a client has open. Each keeps a connection, which is what holds its pages at the node.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -16,21 +17,30 @@ class OpenViews {
  public:
   static constexpr size_t kMaxViews = 1024;
 
+  struct Unreserve {
+    void operator()(OpenViews* views) const { --views->reserved_; }
+  };
+  using Place = std::unique_ptr<OpenViews, Unreserve>;
+
   explicit OpenViews(uint64_t random) : viewer_(random | 1) {}
 
   // Names this client to the node, which limits how much each may hold.
   uint64_t viewer() const { return viewer_; }
 
-  bool full() const {
+  // Null if the views that are open, and those that are being opened, leave no room.
+  Place Reserve() {
     std::lock_guard lock(mutex_);
-    return fetches_.size() >= kMaxViews;
+    if (reserved_ + fetches_.size() - releasing_.size() >= kMaxViews) return nullptr;
+    ++reserved_;
+    return Place(this);
   }
 
   // Keeps a fetch that has given its view. When the result goes, the fetch is released on `loop`, its own.
-  std::shared_ptr<void> Keep(io::Loop& loop, std::unique_ptr<transfer::ViewFetch> fetch) {
+  std::shared_ptr<void> Keep(Place place, io::Loop& loop, std::unique_ptr<transfer::ViewFetch> fetch) {
     transfer::ViewFetch* kept = fetch.get();
     std::lock_guard lock(mutex_);
     fetches_[kept] = std::move(fetch);
+    place.reset();
     return {kept, [this, &loop](transfer::ViewFetch* done) { Release(loop, done); }};
   }
 
@@ -60,6 +70,7 @@ class OpenViews {
   mutable std::mutex mutex_;
   std::map<transfer::ViewFetch*, std::unique_ptr<transfer::ViewFetch>> fetches_;
   std::set<transfer::ViewFetch*> releasing_;  // Those that their loops have yet to release.
+  std::atomic<size_t> reserved_ = 0;
   bool loops_stopped_ = false;
 };
 

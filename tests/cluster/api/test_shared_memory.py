@@ -1,7 +1,10 @@
 """Reads, puts and views through the memory of a node on this host, and what faults do to them."""
 
+import asyncio
+import collections
 import contextlib
 import os
+import resource
 import signal
 import subprocess
 from collections.abc import Callable
@@ -427,6 +430,29 @@ def test_a_view_is_refused_with_a_reason(cluster, monkeypatch):
     monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "0")
     with cluster.connect() as client, pytest.raises(rangewell.Unavailable, match="read the object"):
         client.view("a", RANGES, timeout=PATIENCE)
+
+
+def test_views_that_open_together_keep_to_the_limit(
+    cluster: LocalPool, request: pytest.FixtureRequest
+) -> None:
+    files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (files[1], files[1]))
+    request.addfinalizer(lambda: resource.setrlimit(resource.RLIMIT_NOFILE, files))
+
+    async def outcomes(pool: rangewell.AsyncPool, key: str, count: int) -> dict[type, int]:
+        calls = [pool.view(key, [(0, 4)], timeout=PATIENCE) for _ in range(count)]
+        answers = await asyncio.gather(*calls, return_exceptions=True)
+        for answer in answers:
+            if isinstance(answer, rangewell.View):
+                answer.release()
+        return collections.Counter(map(type, answers))
+
+    with cluster.connect() as client:
+        client.put("k", b"data", PATIENCE)
+        pool = rangewell.AsyncPool(client)
+        for _ in range(2):  # Those that failed or were released no longer count.
+            assert asyncio.run(outcomes(pool, "absent", 100)) == {rangewell.Miss: 100}
+            assert asyncio.run(outcomes(pool, "k", 1500)) == {rangewell.View: 1024, rangewell.Busy: 476}
 
 
 def test_a_put_that_cannot_fit_beside_a_view_evicts_nothing(start_pool: Callable[..., LocalPool]) -> None:
