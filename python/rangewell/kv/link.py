@@ -17,6 +17,8 @@ T = TypeVar("T")
 _SILENCE = (rangewell.Timeout, rangewell.Unavailable)
 # While the pool is silent, a match has only the time to use the objects that its client already knows.
 _GLANCE = 0.002
+# For a connection that no call waits for. Each name server that is dead can add 5 s to the pool's lookup.
+_PATIENCE = 30.0
 
 
 class Link(Generic[T]):
@@ -27,6 +29,7 @@ class Link(Generic[T]):
         self._build = build
         self._lock = threading.Lock()
         self._connected: tuple[rangewell.Pool, T] | None = None
+        self._patient: threading.Thread | None = None
         self._closed = False
         self._lookups_taken = 0
         self._probes = 0
@@ -95,13 +98,31 @@ class Link(Generic[T]):
             if self._closed:
                 raise ValueError("this connection has been closed")
             if self._connected is None:
-                pool = rangewell.connect(
-                    self._settings.pool, namespace=self._settings.namespace, timeout=seconds_until(deadline)
-                )
+                pool = self._dial(seconds_until(deadline))
                 self._connected = pool, self._build(pool)
             return self._connected
+        except _SILENCE:
+            if self._patient is None or not self._patient.is_alive():
+                self._patient = threading.Thread(
+                    target=self._connect_patiently, name="rangewell-connect", daemon=True
+                )
+                self._patient.start()
+            raise
         finally:
             self._lock.release()
+
+    def _connect_patiently(self) -> None:
+        """Connecting may take longer than any call can wait, and each call's attempt begins from nothing."""
+        with contextlib.suppress(Exception):  # The calls' own attempts report it.
+            pool = self._dial(_PATIENCE)
+            with self._lock:
+                if self._connected is None and not self._closed:
+                    self._connected = pool, self._build(pool)
+                    return
+            pool.close()
+
+    def _dial(self, timeout: float) -> rangewell.Pool:
+        return rangewell.connect(self._settings.pool, namespace=self._settings.namespace, timeout=timeout)
 
     def _briefly(self, deadline: float) -> float:
         """However long a call has to finish, it gets only as long as a match to hear from the pool."""

@@ -2,20 +2,48 @@
 
 import contextlib
 import logging
+import subprocess
+import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, TRANSIENT, LocalPool, contents, eventually
+from local_pool import BUILD, PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_python
 from rangewell import kv
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.settings import Settings
 
 LAYOUT = kv.Layout("model", "uint8", layers=2, bytes_per_token=4096, block_tokens=4)
 BLOCKS = 8
+
+SLOW_NAME_SERVER = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <string.h>
+#include <unistd.h>
+int getaddrinfo(const char* name, const char* port, const struct addrinfo* hints, struct addrinfo** found) {
+  if (name && !strcmp(name, "meta.test") && !(hints->ai_flags & AI_NUMERICHOST)) sleep(1), name = "127.0.0.1";
+  return ((typeof(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, port, hints, found);
+}
+"""
+
+ENGINE = """
+import contextlib, logging, sys, time, rangewell
+from rangewell.kv.link import Link
+from rangewell.kv.settings import Settings
+link = Link(Settings(pool=sys.argv[1]), lambda _: "connected", logging.getLogger())
+deadline = time.monotonic() + float(sys.argv[2])
+while time.monotonic() < deadline:
+    with contextlib.suppress(rangewell.Unavailable, rangewell.Timeout):
+        print(link.get(deadline))
+        break
+link.close()
+"""
 
 
 @pytest.fixture
@@ -119,3 +147,40 @@ def test_a_match_waits_for_a_meta_server_whose_port_was_closed_when_it_last_aske
     began = time.monotonic()
     time_to_match(link, PATIENCE)
     assert time.monotonic() - began >= 0.5
+
+
+@pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer must see the calls that this replaces")
+def test_a_pool_is_reached_though_its_name_takes_longer_than_any_call_waits(
+    cluster: LocalPool, tmp_path: Path
+) -> None:
+    library, address = tmp_path / "names.so", cluster.address.replace("127.0.0.1", "meta.test")
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_NAME_SERVER, text=True, check=True
+    )
+    assert run_python(ENGINE, address, str(PATIENCE), LD_PRELOAD=str(library)) == "connected\n"
+
+
+def test_nothing_waits_for_such_a_connection_and_one_that_comes_too_late_is_closed(
+    cluster: LocalPool, link: Link, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    late, resolved, waiting = cluster.connect(), threading.Event(), []
+
+    def connect(*_: object, **__: object) -> rangewell.Pool:
+        if threading.current_thread() is caller:
+            raise rangewell.Unavailable("the name is slow")
+        waiting.append(threading.current_thread())
+        resolved.wait(PATIENCE)
+        return late
+
+    caller = threading.current_thread()
+    monkeypatch.setattr(rangewell, "connect", connect)
+    for _ in range(3):
+        with pytest.raises(rangewell.Unavailable, match="slow"):
+            link.get(time.monotonic() + PATIENCE)
+    (thread,) = eventually(lambda: waiting)
+    link.close()
+    assert thread.is_alive()
+    resolved.set()
+    thread.join()
+    with pytest.raises(ValueError, match="closed"):
+        late.counters()
