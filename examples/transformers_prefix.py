@@ -8,6 +8,7 @@ as it does with no pool. It suits models whose layers all attend to every token,
 
 import argparse
 import contextlib
+import functools
 import json
 import logging
 import pathlib
@@ -25,9 +26,18 @@ from rangewell.kv.weights import Weights
 BLOCK_TOKENS = 16
 
 
-def token_shape(model: transformers.PreTrainedModel) -> tuple[int, int, int]:
-    """One token's state in one layer: its keys, then its values."""
-    return 2, model.config.num_key_value_heads, model.config.head_dim
+@functools.cache
+def token_shapes(model: transformers.PreTrainedModel) -> tuple[torch.Size, ...]:
+    """Of one token's keys and of its values, in one layer. No setting tells these for every model."""
+    state = transformers.DynamicCache(config=model.config)
+    with torch.no_grad():
+        model(torch.tensor([[0]], device=model.device), past_key_values=state, use_cache=True)
+    if any(layer.get_seq_length() != 1 for layer in state.layers):
+        sys.exit("Some of this model's layers do not keep state for each token: drop --pool")
+    shapes = {(layer.keys[0, :, 0].shape, layer.values[0, :, 0].shape) for layer in state.layers}
+    if len(shapes) != 1:
+        sys.exit("This model's layers keep state of different shapes: drop --pool")
+    return shapes.pop()
 
 
 def name_of(model: transformers.PreTrainedModel, weights: Weights) -> str:
@@ -59,8 +69,8 @@ def layout_of(model: transformers.PreTrainedModel, name: str) -> kv.Layout:
     return kv.Layout(
         model=name,
         dtype=str(model.dtype),
-        layers=model.config.num_hidden_layers,
-        bytes_per_token=torch.Size(token_shape(model)).numel() * model.dtype.itemsize,
+        layers=len(transformers.DynamicCache(config=model.config).layers),
+        bytes_per_token=sum(shape.numel() for shape in token_shapes(model)) * model.dtype.itemsize,
         block_tokens=BLOCK_TOKENS,
         packing="token, key or value, head, channel",
     )
@@ -71,21 +81,27 @@ def load_prefix(
 ) -> transformers.DynamicCache:
     # The last token is always computed, since its logits are needed.
     match = prefixes.match(kv.Prompt.from_tokens(tokens[:-1], BLOCK_TOKENS))
+    shapes = token_shapes(model)
+    sizes = [shape.numel() for shape in shapes]
     layers = torch.empty(
-        prefixes.layout.layers, match.tokens, *token_shape(model), dtype=model.dtype, device=model.device
+        prefixes.layout.layers, match.tokens, sum(sizes), dtype=model.dtype, device=model.device
     )
     loaded = prefixes.load(match, kv.Tensors(list(layers)))
     state = transformers.DynamicCache(config=model.config)
     if loaded:
         for index, layer in enumerate(layers):
-            keys, values = layer[:loaded].permute(1, 2, 0, 3)  # transformers puts heads before tokens.
+            keys, values = (
+                part.unflatten(1, shape).transpose(0, 1)  # transformers puts heads before tokens.
+                for part, shape in zip(layer[:loaded].split(sizes, 1), shapes, strict=True)
+            )
             state.update(keys[None], values[None], index)
     return state
 
 
 def save_state(prefixes: kv.PrefixCache, state: transformers.DynamicCache, tokens: list[int]) -> int:
     layers = [
-        torch.cat([layer.keys, layer.values]).permute(2, 0, 1, 3).contiguous() for layer in state.layers
+        torch.cat([part[0].transpose(0, 1).flatten(1) for part in (layer.keys, layer.values)], 1)
+        for layer in state.layers
     ]
     prompt = kv.Prompt.from_tokens(tokens[: state.get_seq_length()], BLOCK_TOKENS)
     return prefixes.save(prompt, kv.Tensors(layers))

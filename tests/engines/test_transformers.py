@@ -10,6 +10,7 @@ import sys
 import pytest
 import transformers
 
+import rangewell
 from engines.harness.support import damage, edit_slightly, random_tokens
 from local_pool import ROOT
 from rangewell import kv
@@ -143,3 +144,24 @@ main()"""
     command = [sys.executable, "-c", program, own, "--pool", shared_pool.address, "--namespace", namespace]
     answer = subprocess.check_output(command, input=json.dumps(tokens), text=True)
     assert json.loads(answer) == {"tokens": expected, "loaded": 0, "saved": 0}
+
+
+@pytest.mark.parametrize("kind", ["qwen2", "deepseek_v3", "gpt2"])
+def test_the_shape_of_the_state_need_not_be_in_a_models_settings(pool: rangewell.Pool, kind: str) -> None:
+    """Qwen2 has no `head_dim`, MLA's keys and values differ, and GPT-2 does not count their heads."""
+    settings = {"hidden_size": 128, "num_hidden_layers": 2, "num_attention_heads": 4, "vocab_size": 1024}
+    if kind != "gpt2":
+        settings |= {"num_key_value_heads": 4, "intermediate_size": 256}
+    config = transformers.AutoConfig.for_model(kind, **settings, eos_token_id=None, initializer_range=0.1)
+    transformers.set_seed(0)
+    model = transformers.AutoModelForCausalLM.from_config(config).eval()
+    example, tokens = runpy.run_path(str(EXAMPLE)), random_tokens(kind, 100)
+    prefixes = kv.PrefixCache(pool, example["layout_of"](model, kind))
+    own = transformers.DynamicCache(config=config)
+    expected = example["generate"](model, tokens, own, 8)
+    assert example["save_state"](prefixes, own, tokens) == 96
+    loaded = example["load_prefix"](prefixes, model, tokens)
+    for got, made in zip(loaded.layers, own.layers, strict=True):
+        assert got.keys.equal(made.keys[:, :, :96])
+        assert got.values.equal(made.values[:, :, :96])
+    assert example["generate"](model, tokens, loaded, 8) == expected
