@@ -80,6 +80,7 @@ def test_no_store_begins_at_a_page_that_has_left_its_window(monkeypatch, stored,
     connector, step = object.__new__(LMCacheMPConnector), SchedulerOutput.make_empty()
     connector._kv_cache_manager, connector.request_trackers = cache, {"request": tracker}
     connector._origins = types.SimpleNamespace(step=lambda _: {"request": 112})
+    connector._yet_to_run, connector._retrieving = set(), set()
     step.num_scheduled_tokens = {"request": 16}
     monkeypatch.setattr(
         LMCacheMPConnector.__base__, "build_connector_meta", lambda *_: tracker.max_offload_tokens

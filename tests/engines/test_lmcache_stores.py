@@ -78,6 +78,7 @@ def test_a_request_that_ends_near_its_load_is_freed_once_and_after_that_load(mon
     monkeypatch.setattr(LMCacheMPConnector.__base__, "request_finished", lambda *_: (True, None))
     connector, request = LMCacheMPConnector(), mock.Mock(request_id="leaves")
     connector._origins, connector._get_request_tracker = mock.Mock(), mock.Mock()
+    connector._pauses, connector._get_or_create_request_tracker = mock.Mock(), mock.Mock()
     connector.update_state_after_alloc(request, None, 256)
 
     has_ended, frees = False, []
@@ -93,3 +94,17 @@ def test_a_request_that_ends_near_its_load_is_freed_once_and_after_that_load(mon
         if has_ended and (output.finished_recving or output.finished_sending):
             frees.append(event)
     assert frees == [freed_by]
+
+
+def test_a_request_that_has_lost_its_load_waits_for_no_second_lookup(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It would fall behind requests that wait for the pages reserved for it, and none would ever run."""
+    for name in ("__init__", "update_state_after_alloc"):
+        monkeypatch.setattr(LMCacheMPConnector.__base__, name, mock.Mock(return_value=None))
+    monkeypatch.setattr(LMCacheMPConnector.__base__, "get_num_new_matched_tokens", lambda *_: (None, True))
+    connector, request = LMCacheMPConnector(), mock.Mock(request_id="preempted")
+    connector._origins = connector._pauses = connector._get_request_tracker = mock.Mock()
+    # LMCache starts afresh with a request that has ever been preempted.
+    connector._get_or_create_request_tracker = lambda _: mock.Mock(num_lmcache_hit_tokens=0)
+    assert connector.get_num_new_matched_tokens(request, 0) == (None, True)
+    connector.update_state_after_alloc(request, None, 256)
+    assert connector.get_num_new_matched_tokens(request, 0) == (0, False)

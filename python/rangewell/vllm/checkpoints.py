@@ -7,12 +7,13 @@ one. So the pool is given what that cache has.
 
 import collections
 import contextlib
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.request import Request
 
 from rangewell import kv
+from rangewell.vllm.pauses import set_free
 
 
 class Checkpoints:
@@ -73,16 +74,8 @@ class Checkpoints:
         # vLLM evicts in this order, and a prompt's end is of no use without its beginning.
         self._blocks.free_blocks([self._blocks.blocks[page] for page in reversed(pages)])
 
-    @contextlib.contextmanager
-    def pages_set_free(self) -> Iterator[None]:
-        """Meanwhile vLLM takes the held pages for free ones, so nothing may be allocated."""
-        pages = [self._blocks.blocks[page] for page in self._held.elements()]
-        for page in pages:  # vLLM expects no page twice in one call.
-            self._blocks.free_blocks([page])
-        try:
-            yield
-        finally:
-            self._blocks.touch(pages)
+    def pages_set_free(self) -> contextlib.AbstractContextManager[None]:
+        return set_free(self._blocks, self._held.elements())
 
     def _pages(self, page_ids: Sequence[list[int]]) -> list[int]:
         null = self._blocks.null_block.block_id

@@ -107,9 +107,11 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
-        if self._scheduler is None or request.request_id in self._early:
-            return None, False
-        tokens = self._scheduler.tokens_to_load(request, num_computed_tokens)
+        tokens = None
+        if self._scheduler is not None and request.request_id not in self._early:
+            tokens = self._scheduler.tokens_to_load(request, num_computed_tokens)
+        if releases.ignores_connectors(request):
+            return 0, False  # After a None, MultiConnector would not show the request to the others.
         return tokens, bool(tokens)  # Every load is asynchronous.
 
     def update_state_after_alloc(

@@ -5,8 +5,10 @@ path. A request whose state depends on anything more gets a salt that no other e
 rangewell.lmcache keeps out of the pool. Other salts stay as they are, since LMCache's quotas go by them.
 """
 
+import contextlib
 import dataclasses
 import hashlib
+import itertools
 import uuid
 from typing import Any
 
@@ -27,6 +29,7 @@ from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from rangewell.lmcache import IDENTITY_MARK, PRIVATE_MARK
+from rangewell.vllm import pauses
 from rangewell.vllm.identity import kernels_of, model_of
 from rangewell.vllm.lmcache_pages import Copies, HeldPages, has_pages_from
 from rangewell.vllm.loading import of_all_ranks
@@ -68,8 +71,10 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         super().__init__(*arguments, **options)
         self._engine = uuid.uuid4()
         self._shares = False  # Until the workers have named the model, and once its weights may have changed.
-        self._retrieving: set[str] = set()  # In the scheduler, the requests whose loads have yet to end.
+        self._yet_to_run: set[str] = set()  # In the scheduler, waiting requests that were given pages.
+        self._retrieving: set[str] = set()  # Those whose load has yet to end, whichever connector's it is.
         self._left_early: set[str] = set()  # Those that ended meanwhile, until LMCache says that it is done.
+        self._storing: set[str] = set()  # Other ended requests, which keep their pages until then.
         self._loading: dict[str, list[int]] = {}
         self._spoiled_pages: set[int] = set()
 
@@ -82,6 +87,13 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         super().bind_kv_cache_manager(kv_cache_manager)
         self._origins = Origins(self._vllm_config, kv_cache_manager)
         self._held = HeldPages(kv_cache_manager.block_pool)
+        self._pauses = pauses.Pauses(kv_cache_manager, self._stores_set_free)
+        pauses.watch()
+
+    def _stores_set_free(self) -> contextlib.AbstractContextManager[None]:
+        cache = self._kv_cache_manager
+        tables = [table for request_id in self._storing for table in cache.get_block_ids(request_id)]
+        return pauses.set_free(cache.block_pool, itertools.chain(self._held, *tables))
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], object]) -> None:
         for greeting in metadata.values():
@@ -105,18 +117,38 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             tracker.cache_salt = self._private_salt(tracker.cache_salt, tuning, names)
         return tracker
 
+    def get_num_new_matched_tokens(
+        self, request: Request, num_computed_tokens: int
+    ) -> tuple[int | None, bool]:
+        tracker = self._get_or_create_request_tracker(request)
+        # One that has lost its load is computed at once. LMCache sees to that only if it still knows of a
+        # hit of its own. Otherwise it may offer a new hit and never load it. And its lookup would send the
+        # request behind others that wait for the pages which vLLM has reserved for this one.
+        if request.request_id in self._yet_to_run and not tracker.num_lmcache_hit_tokens:
+            return 0, False
+        tokens, is_async = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        return tokens, is_async
+
     def update_state_after_alloc(
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
         self._origins.loads(request, num_external_tokens)
         if num_external_tokens:
-            self._retrieving.add(request.request_id)
+            self._pauses.load_began(request)
+        else:
+            self._pauses.forget(request)
+        self._yet_to_run.add(request.request_id)
+        self._retrieving.add(request.request_id)  # Unless the coming step runs it.
+        if not request.num_computed_tokens:  # MultiConnector may not have asked us about its prefix.
+            self._get_or_create_request_tracker(request)
         # LMCache only appends to these. But a request loses its pages when another connector's load fails.
         self._get_request_tracker(request.request_id).allocated_block_ids.clear()
         super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> KVConnectorMetadata:
         """Limits the stores to known state. LMCache even counts as computed a hit that did not load."""
+        self._yet_to_run.difference_update(scheduler_output.num_scheduled_tokens)
+        self._retrieving.difference_update(scheduler_output.num_scheduled_tokens)
         known = self._origins.step(scheduler_output)
         trackers = [self._get_request_tracker(each) for each in scheduler_output.num_scheduled_tokens]
         limits = [tracker.max_offload_tokens for tracker in trackers]
@@ -131,14 +163,21 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def request_finished(self, request: Request, block_ids: list[int]) -> tuple[bool, Any]:
         """vLLM frees a request's pages when its load ends. LMCache would free them too, perhaps before."""
+        self._get_or_create_request_tracker(request)  # It may have ended before LMCache was asked about it.
+        self._pauses.forget(request)
+        self._yet_to_run.discard(request.request_id)
         frees_later, parameters = super().request_finished(request, block_ids)
         if frees_later and request.request_id in self._retrieving:
             self._left_early.add(request.request_id)
             return False, parameters
+        if frees_later:
+            self._storing.add(request.request_id)
         return frees_later, parameters
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         self._retrieving -= connector_output.finished_recving or set()
+        self._pauses.loads_ended(connector_output.finished_recving or ())
+        self._storing -= connector_output.finished_sending or set()
         if done := self._left_early & (connector_output.finished_sending or set()):
             self._left_early -= done
             connector_output.finished_sending -= done
@@ -150,7 +189,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def has_pending_push_work(self) -> bool:
         """The engine then goes on stepping, and so hears when it has its pages back."""
-        return bool(super().has_pending_push_work() or (self._held and self.scheduler_adapter.is_healthy))
+        is_copying = self._held and self.scheduler_adapter.is_healthy
+        return bool(super().has_pending_push_work() or is_copying or self._pauses.must_wait)
 
     # In each worker.
 

@@ -8,7 +8,7 @@ import dataclasses
 import socket
 import time
 import urllib.parse
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from vllm.v1.core.block_pool import BlockPool
@@ -68,6 +68,9 @@ class HeldPages:
 
     def __bool__(self) -> bool:
         return bool(self._held)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self._held)
 
     def hold_only(self, pages: set[int]) -> None:
         blocks, pages = self._blocks, pages - {self._blocks.null_block.block_id}

@@ -5,12 +5,13 @@ any for a load. So a pause waits for the loads to end, and their requests then g
 A user's reset of running requests cannot wait. It leaves saves their pages, and is refused beside a load.
 """
 
+import contextlib
 import functools
-from collections.abc import Callable, Collection, Iterable
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 from vllm.logger import init_logger
+from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCore
@@ -21,7 +22,7 @@ _log = init_logger("vllm.rangewell")
 
 class Pauses:
     def __init__(
-        self, cache: KVCacheManager, saves_set_free: Callable[[], AbstractContextManager[None]]
+        self, cache: KVCacheManager, saves_set_free: Callable[[], contextlib.AbstractContextManager[None]]
     ) -> None:
         self._saves_set_free = saves_set_free
         self._loading: set[str] = set()
@@ -29,7 +30,8 @@ class Pauses:
         self._cache = cache
         # vLLM asks a connector to reset only after its own reset has failed.
         self._reset, cache.reset_prefix_cache = cache.reset_prefix_cache, self._free_and_reset
-        cache.rangewell_reset_running = self._reset_running
+        # Under MultiConnector there may be two.
+        cache.rangewell_resets = [*getattr(cache, "rangewell_resets", ()), self._reset_running]
 
     @property
     def must_wait(self) -> bool:
@@ -69,6 +71,18 @@ class Pauses:
         return bool(self._reset())
 
 
+@contextlib.contextmanager
+def set_free(blocks: BlockPool, page_ids: Iterable[int]) -> Iterator[None]:
+    """Gives up one reference to each. vLLM may take them for free ones, so allocate nothing meanwhile."""
+    pages = [blocks.blocks[page] for page in page_ids if page != blocks.null_block.block_id]
+    for page in pages:  # vLLM expects no page twice in one call.
+        blocks.free_blocks([page])
+    try:
+        yield
+    finally:
+        blocks.touch(pages)
+
+
 def is_pausing(cache: KVCacheManager) -> bool:
     """Whether vLLM is emptying its caches for a pause or a sleep, and not because a user asked it to."""
     return getattr(cache, "rangewell_is_pausing", False)
@@ -82,10 +96,12 @@ def watch() -> None:
     def reset_beside_transfers(
         scheduler: Scheduler, reset_running_requests: bool = False, reset_connector: bool = False
     ) -> bool:
-        plain = functools.partial(reset_prefixes, scheduler, reset_running_requests, reset_connector)
+        run = functools.partial(reset_prefixes, scheduler, reset_running_requests, reset_connector)
         cache = scheduler.kv_cache_manager
-        ours = getattr(cache, "rangewell_reset_running", None)
-        return bool(ours(plain) if ours and reset_running_requests and not is_pausing(cache) else plain())
+        if reset_running_requests and not is_pausing(cache):
+            for around in getattr(cache, "rangewell_resets", ()):
+                run = functools.partial(around, run)
+        return bool(run())
 
     def note_and_reset(core: EngineCore, *arguments: Any, **options: Any) -> None:
         core.scheduler.kv_cache_manager.rangewell_is_pausing = True

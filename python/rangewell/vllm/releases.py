@@ -73,6 +73,12 @@ def lookahead(config: Any) -> int:
     return int(max(config.num_hash_lookahead_tokens, config.num_prefill_lookahead_tokens))
 
 
+def ignores_connectors(request: Any) -> bool:
+    """Whether vLLM will run the request at once, whatever a connector says of its prefix."""
+    older = vllm.__version__.startswith("0.32.")
+    return bool(request.skip_reading_prefix_cache if older else request.skip_reading_external_kv)
+
+
 def pages_to_compute(cache: Any, request: Any) -> int:
     """What vLLM's KVCacheManager would want to have free, to compute the request from its first token."""
     newer = {} if vllm.__version__.startswith("0.32.") else {"num_prompt_tokens": request.num_prompt_tokens}
