@@ -500,6 +500,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [lmcache-kernels-unnamed.md](bugs/lmcache-kernels-unnamed.md): Behind LMCache, the identity left out how pages are packed
 - [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
 - [lmcache-freed-a-request-twice.md](bugs/lmcache-freed-a-request-twice.md): Behind LMCache, a client that left during a load ended the engine
+- [beside-lmcache.md](bugs/beside-lmcache.md): With Rangewell's connector and LMCache's together, ordinary requests ended vLLM
+- [reset-fails-behind-lmcache.md](bugs/reset-fails-behind-lmcache.md): Behind LMCache, a reset or a pause of running requests often failed
+- [slow-name-kept-engines-away.md](bugs/slow-name-kept-engines-away.md): An engine never used a pool whose name was slow to resolve
+- [example-guessed-the-states-shape.md](bugs/example-guessed-the-states-shape.md): The transformers example crashed on Qwen2 and on MLA models
+- [views-passed-their-limit.md](bugs/views-passed-their-limit.md): Views that opened together passed the limit of 1,024
 - [lmcache-paused-server.md](bugs/lmcache-paused-server.md): A paused LMCache server stored pages that had gone to another tenant
 - [lmcache-stored-null-pages.md](bugs/lmcache-stored-null-pages.md): LMCache stored pages that had left a sliding window
 - [stop-token-shown.md](bugs/stop-token-shown.md): An answer of one token showed its stop token
