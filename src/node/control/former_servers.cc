@@ -7,13 +7,23 @@
 
 namespace rangewell::node {
 
-FormerServers::FormerServers(io::Loop& loop, const Config& config, const kept::Allegiance& pool,
+FormerServers::FormerServers(io::Loop& loop, const Config& config, const kept::Control& kept,
                              std::function<void(Time)> on_alive)
-    : loop_(loop), pool_id_(pool.pool_id()), on_alive_(std::move(on_alive)) {
-  for (const kept::Allegiance::Ledger& ledger : pool.ledgers()) {
+    : loop_(loop),
+      pool_id_(kept.allegiance().pool_id()),
+      on_alive_(std::move(on_alive)),
+      names_(kept.metas().begin(), kept.metas().end()) {
+  for (const kept::Allegiance::Ledger& ledger : kept.allegiance().ledgers()) {
+    names_.insert(ledger.server());
     if (std::ranges::count(config.metas, ledger.server()) == 0)
       servers_.push_back({std::make_unique<wire::Caller>(loop, config.credentials, ledger.server())});
   }
+  still_named_ = std::ranges::find_first_of(config.metas, names_) != config.metas.end();
+}
+
+bool FormerServers::AreUnrelatedTo(const wire::MetaHeartbeat& heartbeat) const {
+  return heartbeat.pool_id() != 0 && !still_named_ &&
+         std::ranges::find_first_of(heartbeat.metas(), names_) == heartbeat.metas().end();
 }
 
 void FormerServers::Ask() {

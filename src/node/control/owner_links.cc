@@ -6,6 +6,7 @@
 
 #include "node/control/held_replicas.h"
 #include "node/serve/short_requests.h"
+#include "node/store_disk.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
 #include "wire/pool_map.h"
@@ -35,6 +36,13 @@ wire::Message Padding() {
   wire::Message padding = wire::ResponseMessage(wire::OK);
   padding.mutable_response()->mutable_manifest()->resize(16 * kKiB);  // More than a jumbo frame.
   return padding;
+}
+
+void CountUnreadDrives(Store& store, size_t missing, wire::NodeHeartbeat& heartbeat) {
+  const auto logs = store.disk() != nullptr ? store.disk()->tier().logs() : std::vector<storage::DiskLog*>();
+  const size_t unread = missing + std::ranges::count_if(logs, &storage::DiskLog::recovering);
+  heartbeat.set_unread_drives(static_cast<uint32_t>(unread));
+  heartbeat.set_all_drives_unread(unread > 0 && unread == missing + logs.size());
 }
 
 void SetRoom(wire::Room* message, const Room& room) {
@@ -91,7 +99,7 @@ void OwnerLinks::Resume(kept::Control saved, bool damaged) {
   started_ = Time(Duration(saved.started_ns()));
   resumed_ = loop_.Now();
   allegiance_ = Allegiance(saved.allegiance());
-  former_servers_.emplace(loop_, config_, saved.allegiance(), [this](Time at) {
+  former_servers_.emplace(loop_, config_, saved, [this](Time at) {
     if (resumed_ != kNever) allegiance_.WasAlive(at);
   });
   shards_ = ShardTable(saved, damaged);
@@ -104,6 +112,8 @@ kept::Control OwnerLinks::Save() const {
   saved.set_incarnation(incarnation_);
   saved.set_started_ns(started_.time_since_epoch().count());
   *saved.mutable_allegiance() = allegiance_.Save();
+  saved.mutable_metas()->Assign(config_.metas.begin(), config_.metas.end());
+  if (resumed_ != kNever) *saved.mutable_metas() = kept_.metas();
   shards_.Save(saved);
   if (disk_labels_) saved.set_last_label(std::max(kept_.last_label(), disk_labels_->last_number()));
   saved.set_disk_replicas(store_.stats().disk_replicas);
@@ -267,9 +277,9 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_pool_id(allegiance_.pool_id());
   heartbeat.set_generation(allegiance_.generation());
   heartbeat.set_shard_count(static_cast<uint32_t>(shards_.size()));
-  heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()) &&
+  heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()) && !WasMovedTo(link) &&
                          (resumed_ == kNever || !former_servers_->MayHaveThePool()));
-  heartbeat.set_stranger(allegiance_.IsStrangerTo(link.heartbeat));
+  heartbeat.set_stranger(allegiance_.IsStrangerTo(link.heartbeat) || WasMovedTo(link));
   if (const kept::Control* found = disk_labels_ ? disk_labels_->FullestFound() : nullptr) {
     heartbeat.set_disks_pool_id(found->allegiance().pool_id());
     heartbeat.set_disks_generation(found->allegiance().generation());
@@ -279,6 +289,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_held_shards(static_cast<uint32_t>(shards_.CountHolds()));
   if (disk_labels_ && link.answered && link.heartbeat.names_drives()) disk_labels_->NameDrives(heartbeat);
   heartbeat.set_awaits_drive(disk_labels_ && disk_labels_->AwaitsDrive());
+  CountUnreadDrives(store_, config_.missing_drives, heartbeat);
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
   heartbeat.set_quotas_revision(trimmer_.revision_witnessed());
   heartbeat.set_choosing(choosing_);
@@ -356,7 +367,15 @@ void OwnerLinks::TakeStance(Link& link) {
   const std::pair told(link.heartbeat.pool_id(),
                        allegiance_.StanceTo(link.heartbeat, IsEmpty(), loop_.Now()));
   if (std::exchange(link.told, told) == told || told.first == 0) return;
-  if (told.second >= wire::NodeHeartbeat::REFUSES) {
+  if (told.second >= wire::NodeHeartbeat::REFUSES && WasMovedTo(link) && !IsOrdered(link.heartbeat)) {
+    spdlog::error(
+        "this node has kept the memory of a pool that had no meta server at {}, and stays out. If that "
+        "pool's "
+        "servers and ledger are lost, add one of their addresses to --pool, and restart this node. To move "
+        "it "
+        "without its objects, stop it with SIGINT and start it again",
+        link.address);
+  } else if (told.second >= wire::NodeHeartbeat::REFUSES) {
     spdlog::error(
         "the meta server {} is of another pool, or has an old copy of the ledger, and is ignored: mend its "
         "--ledger, or this node's --pool. To "
@@ -558,6 +577,10 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   Choose();
 }
 
+bool OwnerLinks::WasMovedTo(const Link& link) const {
+  return resumed_ != kNever && former_servers_->AreUnrelatedTo(link.heartbeat);
+}
+
 bool OwnerLinks::IsEmpty() const {
   const StoreStats stats = store_.stats();
   return stats.replicas + stats.unpublished == 0;
@@ -578,6 +601,7 @@ void OwnerLinks::DropEverything() {
 void OwnerLinks::MoveIfOnlyStrangersAnswer() {
   const auto is_stranger = [&](const std::string& address) {
     const Link& link = links_.at(address);
+    if (link.channel && WasMovedTo(link) && IsEmpty()) return true;
     return link.channel && link.told.second == wire::NodeHeartbeat::REFUSES &&
            (IsOrdered(link.heartbeat) || (link.heartbeat.nodes_served() > 0 && IsEmpty()));
   };

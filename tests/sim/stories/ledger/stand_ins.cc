@@ -128,6 +128,24 @@ TEST_P(StandIn, AnOlderReleaseFindsNoLeaseForAHeldShardAndThisOneStillDoes) {
   ExpectOnlyItsShardHeld();
 }
 
+// A known issue. A crash just after the release leaves such a label too.
+TEST_P(StandIn, ALabelFromDuringAHoldStillBeginsItAgain) {
+  ChangeItWithoutItsNodeAndGoBack();
+  sim->RunFor(20s);
+  EXPECT_TRUE(sim->Await(sim->Put(1, changed, kSize, 30s)).yes);
+  const std::vector<Medium> copy = first().media;
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  Until([&] { return !first().InDoubt(); });
+  sim->RunFor(3s);
+  sim->Kill(first());
+  first().media = copy;
+  sim->Start(first());
+  sim->RunFor(30s);
+  EXPECT_TRUE(first().InDoubt());
+  EXPECT_EQ(sim->violations().first(), "");
+  sim.reset();
+}
+
 TEST_P(StandIn, ANodeTellsItsPoolOnlyOnce) {
   BeginWithADisk();
   SwapLedgers();
