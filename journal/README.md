@@ -77,6 +77,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [review-of-changed-tests.md](review-of-changed-tests.md) | Whether each test that changed since 0.1.0 is as strict as before |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
 | [empty-ledgers.md](empty-ledgers.md) | A pool that nobody ordered destroys nothing |
+| [stand-ins.md](stand-ins.md) | Going back to a ledger for which another pool stood in |
 | [doubt.md](doubt.md) | Holding replicas that no log can vouch for: the model's rules, and what the product has of them |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
@@ -181,7 +182,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
 - [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
 - [late-news-of-a-restart.md](bugs/late-news-of-a-restart.md): A read did not wait for its only holder, whose restart was not yet known
-- [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements (open)
+- [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements
+- [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota

@@ -98,7 +98,7 @@ Step 2 is in `meta/log/gaps` and `node/control/holds.h`. A model built it. The c
 | A fork holds only contested keys and uncovered nodes | A fork opens a gap that only an operator closes. Epochs keep their dates | No stamps of two histories need be compared. It holds more |
 | | It is no fork if every node of the lost history is still a member of the log's views | Changes have waited for them. Without this, `ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessThanALease` held its object |
 
-A server of `217af9ec` refuses a report with a nested field that it does not know, and its nodes repeat such fields of a mark. So each side says whether it knows gaps, and stored marks keep the new fields apart. A node of that release holds nothing, and serves what a later one held.
+A server of `217af9ec` refuses a report with a nested field that it does not know, and its nodes repeat such fields of a mark. So each side says whether it knows gaps, and stored marks keep the new fields apart. A node of that release holds nothing, and [drops what a later one held](bugs/rollback-ends-a-hold.md).
 The history is about 400 bytes for each shard and attachment, and is parsed only in a repair. Its cost in a takeover, and the one more atomic load in a read, were not measured.
 
 The testers' scripts for the noticed wipe and for both wrong dates show no harm. The one that recovers from a lost etcd also kills two of three nodes, so its survivor now holds all 60 objects: that is `ExcuseLostKeeper`, below. A copy of it that runs `rangewell forget witnesses` reads all 60.
@@ -149,6 +149,7 @@ The first three can give a wrong answer, and the rest a miss. In each, the pool 
 | An overflow, of the log or of a mark | The tombstone that was lost was k's | It was another key's | Drops the shard |
 
 The third was not on the issue's list. It could be closed by making changes wait while every keeper is alive and silent. But the pool cannot tell that from their deaths, after which changes must go on.
+It could also be closed by holding whenever no process that ran through the wipe can vouch for that time. That was rejected on paper: a server's machine that fails with its SQLite ledger looks just so, and a wipe must then cost the nodes nothing.
 The first excuses only the versions that lost entries had ended, until they are ended again, and the leases of a lost epoch. `MayLose` now allows an overflow, a `forget`, and a drive that is, or has, a copy.
 It is still a little wide in two places: a `forget` excuses every drive that was labelled before it, and `ExcuseFork` excuses any hold in a run that has forked.
 

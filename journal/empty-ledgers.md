@@ -51,6 +51,6 @@ The 30 s is a guess. It covers the volume that was reported 20 s late, and keeps
 - **A hold gives the disks back only for the shards that did not change.** Under load that is soon none, so a ledger that is over 30 s late still costs the disks their objects. Witnesses with tombstones would mend it.
 - **So does a node that runs on, or keeps its memory, when the old ledger returns.** Its marks are of the other founding, so the logs are repaired, and a repair bars every label.
 - **The first save ends a whole drive's hold,** though it needs only one segment.
-- **A held disk of another pool id takes no marks,** and only gives up the shards whose floor has risen. If the operator goes back to that pool's ledger, the rest return, whatever the other pool did with the same keys. So do those of a node that stayed out.
+- **A held disk of another pool id takes no marks,** and only gives up the shards whose floor has risen. If the operator goes back to that pool's ledger, the rest return. [stand-ins.md](stand-ins.md) has what becomes of the other disks.
 - **A held label gets the mark up to 1.25 s after the change.** A power cut in that time, with the old ledger back at the next boot, undoes the change.
 - **Two pools that `init` made are ranked by the dates of those commands,** unless one replaced the other in its ledger.

@@ -8,6 +8,8 @@
 
 **The fix.** `forget absent` goes by every node that was heard of late, attached or not. And such a hold is no longer dropped: it waits for `forget witnesses`.
 
-**Still open.** A label from during a hold begins it again, for the whole node. If `forget absent` has run since, it takes `forget witnesses` a second time.
+**Still open.** A label from during a hold begins it again, for the whole node. If `forget absent` has run since, it takes `forget witnesses` a second time. `ALabelFromDuringAHoldStillBeginsItAgain` shows that. The objects are misses meanwhile.
+The owner gets the same report in two runs. In one, the hold was released, and the node crashed before its next label. In the other, it crashed before the release, and a held key was then removed with no tombstone for memory.
+A record of the operator's order in the log, checked against the checkpoint, may tell them apart. That was not built.
 
 **The test.** `ForgettingTheAbsentAsTheyAreReleasedDropsNone`.

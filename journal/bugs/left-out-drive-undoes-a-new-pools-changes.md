@@ -1,6 +1,6 @@
 # A drive that is left out beside an empty ledger undoes removes and replacements
 
-**Open.** A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that a removed or replaced version never comes back.
+A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that a removed or replaced version never comes back.
 
 ## How it showed
 
@@ -16,14 +16,15 @@ After a power cut, the ledger and one of a node's two drives were not mounted. T
 
 ## The cause
 
-The tester took this from reading the code, and nobody has confirmed it.
 `WitnessChanges` records a new pool's changes only in the labels that the node holds. The other drive's label has given the shard up, but each label is judged alone.
 A node without any of its drives passes for an empty one, so the wait of 30 s is skipped too.
 
-## The fix to try
+## The fix
 
-No fix was attempted, for lack of time. Let a label that has given a shard up bar that shard on the node's other drives, and count a node that skipped a drive as one that may have objects. With all drives missing, that only restores the wait.
+Every drive that runs notes the changed shards, and the first ledger is told: see [stand-ins.md](../stand-ins.md), which also has what is left.
+The tester's script now reads no dead version with one drive missing, or with one that fails to open. With both missing no pool begins, so the script makes no change.
 
-## The test
+## The tests
 
-The story `ADiskThatItsNodeLeftOutMeanwhileStillUndoesAChange` asserts the wrong behaviour on all four seeds, and fails on each without the trigger. It leaves out the only drive of a node.
+`ADriveThatWasLeftOutBesideAnotherUndoesNoChange` and `NorDoesTheDiskOfANodeThatDidNotRunIfOneThatDidIsBack` fail on all four seeds without the report.
+`test_no_pool_begins_while_the_ledger_and_every_drive_may_be_unmounted` has the waits, on real processes.

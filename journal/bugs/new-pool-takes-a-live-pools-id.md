@@ -16,7 +16,7 @@ Keeping the id, and having nodes and clients compare foundings and ledgers, was 
 
 **The test.** `APoolDoesNotTakeItsIdFromADisk` fails on all four seeds without the fix. `AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile` is unchanged, and now covers the label of another pool. The tester's three scripts show no harm.
 
-**The cost.** A node with kept memory that comes after those 30 s stays out, as in seed 23002238. If the old ledger then returns, it is not shown to be behind, so the disks of a node that did not run meanwhile serve what the new pool had removed.
+**The cost.** A node with kept memory that comes after those 30 s stays out, as in seed 23002238. If the old ledger then returns, it [learns of the changes from the nodes](../stand-ins.md).
 
 ## The same from kept memory
 
@@ -26,13 +26,16 @@ It now asks the servers that its memory remembers (`node/control/former_servers`
 Requiring the same server addresses or ledger name was weighed. That would cost a pool its kept memory when its only meta server's machine is replaced.
 `test_kept_memory_does_not_give_a_live_pools_id_to_a_new_pool` shows equal ids on real processes without the fix. If the former servers' machines are silent, founding a pool again takes up to 4 s longer.
 
+## Silence is no proof
+
+If those servers were only stopped or cut off, the node still called itself an orphan. It now does so only to a server with some tie to them: one of that pool's members has a former server's address, or the node's `--pool` still has a name from before.
+To any other it is a stranger, so a new pool can begin without it. It keeps its objects and says what to do. If it has none, it joins after 10 s.
+
+This has the cost that was avoided above, but nothing is destroyed. If all meta servers are replaced at new addresses as the ledger is lost, the operator says that it is the same pool by leaving a former address in `--pool`.
+A tie by the ledger's name was rejected, since two pools from one recipe have the same.
+The tests are `test_kept_memory_does_not_give_a_silent_pools_id_to_unrelated_servers` and the two after it.
+
 ## What is left
 
-In each case two runs give the same inputs, and need different answers.
-
-| One run | The other | The pool |
-| --- | --- | --- |
-| A pool's servers and ledger are lost, and its node comes to new ones with kept memory. They must take its id | Those servers are only stopped or cut off, and return | Takes the id |
-| A pool is switched off and on. A disk must be served | Meanwhile other nodes served on an empty ledger and removed a key. They are not back yet | Serves the disk |
-
-In the second case, a node that did run meanwhile could tell the old ledger so, if it came back first. That was not built. A disk that was only lent to another pool says the same, so it would empty every disk of an innocent pool. The others' replicas would have to be held instead.
+Two runs give the same inputs. In one, a ledger is lost, and its server and node restart. They must found the same pool again.
+In the other, that server is given a second pool's empty ledger, and the first pool's is served again later. The second takes the id: `test_a_new_pool_at_a_stopped_pools_address_has_an_id_of_its_own`.

@@ -1246,6 +1246,12 @@ BUGS = [
         "if (false)",
     ),
     Bug(
+        "identity: a clone does not wait for its original's lease",
+        "src/meta/server.cc",
+        "if (node.up() || (fell_silent &&",
+        "if (false && (fell_silent &&",
+    ),
+    Bug(
         "an empty ledger: its pool takes a disk's id",
         "src/meta/ownership/membership.cc",
         "Identity{loop_.Random() | 1, 0, reception_.on_disks->shards}",
