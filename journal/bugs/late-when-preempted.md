@@ -94,16 +94,23 @@ The asking itself [was at first far too dear](page-queries-fed-a-shortage.md), a
 **Ctrl-C or an exit during the kernel's copy** was a tester's lead. Beside ten busy processes on one core, 147 interrupted reads left no buffer touched, in a run with 4,161 such copies. Fifteen
 processes that exited amid such reads all exited with 0.
 
-## The fourth fix
+## A fourth attempt, which was undone
 
-A model traced each call of `rangewell-bench starved --scale 0.1 --seconds 18 --warm-up 3` that ended over 30 ms late. Of the 30 latest in one run, the timer thread ended 22. An I/O thread ended the other 8 outside any step, which it can do only if the timer has not come.
+A model made it, on two cores of a machine with a load average of 90 to 180. The audit's `starved` had no violation there, with seed 9010931 or 9011254. Nor had `slice --scale 0.02 --rate 500 --seconds 8` a late call in 3,952, which is too small to say much.
 
-**The cause.** The third fix blamed the timer thread's callbacks, and concluded that only a priority would help. But nearly all those callbacks were for refusals, about 35,000 in a run, each of which woke it. So it had used its share of a processor when a deadline came.
+**The trace.** `rangewell-bench starved --scale 0.1 --seconds 18 --warm-up 3` had some. Of the 30 latest calls in one run, the timer thread ended 22. An I/O thread ended the other 8 outside any step, which it can do only if the timer has not come. None waited for a copy.
 
-**The fix.** Refused calls end on a thread of their own.
+**The wrong guess.** That thread also ends refused calls, about 35,000 in a run, and so might have used up its share of a processor. They got a thread of their own.
 
-On two cores of a machine with a load average of 100 to 160, seeds 1 to 3 had 15, 15 and 17 late calls before. They had 61, 0 and 1 afterwards, and seed 1 then had 30. So these runs do not prove a gain.
+| Late calls, by seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One thread | 6, 15 | 15 | 17 | 20 | 4,065 | 23 | 27 |
+| Two threads | 61, 30, 0 | 0 | 1 | 49 | 5,179 | 2 | 22 |
 
-**The test.** `StuckThread.ACallEndsThoughRefusalsKeepTheirThreadBusy`.
+Seeds 4 to 7 ran side by side, and during seed 5 the pools served next to nothing. The machine's noise hides any difference.
+So one client was put on one core with 60 busy threads, and given about 3,000 calls to refuse each second. In three runs, the latest of about 200 timeouts was 7 ms late each time with `217af9ec`'s one thread, and 47 or 48 ms with two. The second thread was removed.
 
-**The cost.** One more thread for each client, with its descriptors.
+**What the timer waits for.** In one run with two threads, it ended a turn over 35 ms late 7 times. In 6 of those the kernel had kept it waiting for a processor for all of that time, up to 67 ms. It had run for at most 0.15 ms since its last turn, slept on no lock, and met no page fault.
+So it had no work to be spared, and it already has the shortest time slice. The benchmark's sleeper was at most 10 ms late, but it is one thread against 60 such timers, and wakes every 2 ms.
+
+**Not tried.** Both that sleeper and the thread with the refusals wake often, and were more punctual. A timer that also wakes every 2 ms as a deadline nears might be too.

@@ -102,9 +102,9 @@ struct Client::Impl {
        bool shared_memory)
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
-        timer(2, "timer"),
+        timer(1, "timer"),
         engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
-               keys.credentials(), shared_memory, /*refusal_loop=*/timer.loops().back()) {
+               keys.credentials(), shared_memory) {
     threads.Start();
     timer.Start([] {
       io::StopLastForForks();

@@ -30,7 +30,7 @@ template <typename T, typename Make>
 void Launch(Context& context, const CallPtr<T>& call, IoThread& io_thread, Make make) {
   if (io_thread.full()) {
     Fail(*call, Overloaded());
-    return context.refused_calls.Reject(call);
+    return context.calls.Reject(call);
   }
   context.calls.Add(call);
   io_thread.Launch(make(), call);
@@ -101,20 +101,16 @@ Result<std::vector<uint64_t>> CheckObjects(const std::string& name_space, std::v
 }  // namespace
 
 Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory,
-               io::Loop* refusal_loop)
+               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory)
     : name_space_(std::move(name_space)),
-      context_(std::make_unique<Context>(loops, timer_loop,
-                                         refusal_loop != nullptr ? *refusal_loop : timer_loop,
-                                         std::move(metas), credentials, shared_memory)) {}
+      context_(std::make_unique<Context>(loops, timer_loop, std::move(metas), credentials, shared_memory)) {}
 
 Engine::~Engine() { EndCalls(); }
 
 void Engine::EndCalls() {
   for (auto& io_thread : context_->io_threads) io_thread->DropFetches();
   for (auto& io_thread : context_->io_threads) io_thread->EndOperations();
-  while (context_->calls.EndAll() || context_->refused_calls.EndAll()) {  // A callback may make another call.
-  }
+  context_->calls.EndAll();
   if (context_->local_nodes) context_->local_nodes->RetireAll();
   context_->views.LoopsStopped();
 }
@@ -132,7 +128,7 @@ Counters Engine::counters() const {
 
 template <typename T>
 void Engine::Reject(std::type_identity_t<T> answer, Done<T> done) {
-  context_->refused_calls.Reject(NewCall<T>(kLongAgo, std::move(answer), std::move(done)));
+  context_->calls.Reject(NewCall<T>(kLongAgo, std::move(answer), std::move(done)));
 }
 
 void Engine::Reach(Duration timeout, Done<Status> done) {

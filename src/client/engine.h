@@ -19,11 +19,9 @@ class Engine {
   template <typename T>
   using Done = Client::Done<T>;
 
-  // `timer_loop` ends calls at their deadlines, so it should have nothing else to do. Refused calls end on
-  // `refusal_loop`, or else there too.
+  // `timer_loop` ends calls at their deadlines, so it should have nothing else to do.
   Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-         std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory = true,
-         io::Loop* refusal_loop = nullptr);
+         std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory = true);
   ~Engine();
 
   // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are

@@ -245,21 +245,6 @@ TEST_P(StuckThread, CallsAreEndedByAThreadThatGoesFirstWhenItWakes) {
   EXPECT_EQ(inherited.get(), time_slice()) << "a thread that a callback starts has the usual slice";
 }
 
-TEST_P(StuckThread, ACallEndsThoughRefusalsKeepTheirThreadBusy) {
-  Stick();
-  Answer<bool> refused;
-  std::promise<void> go_on;
-  client_->PutAsync("", {}, {}, [done = refused.done(), wait = go_on.get_future().share()](const auto&) {
-    done(true);
-    wait.wait();
-  });
-  refused.get();
-  const auto ended = std::make_shared<std::promise<void>>();
-  client_->StatAsync({"k"}, {.timeout = 20ms}, [ended](const auto&) { ended->set_value(); });
-  EXPECT_EQ(ended->get_future().wait_for(20s), std::future_status::ready);
-  go_on.set_value();
-}
-
 // Each page that has never been touched costs a fault, and a step cannot be cut short.
 TEST_P(StuckThread, AStepTouchesFewHugePages) {
   constexpr size_t kPieces = 256, kPiece = 512, kApart = 2 * kMiB;

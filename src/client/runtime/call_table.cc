@@ -56,15 +56,12 @@ void CallTable::OnTimer() {
 
 // It does not tell their operations, which would take the locks of their loops. They have timers of their
 // own.
-bool CallTable::EndDue(Time now) {
-  bool any = false;
+void CallTable::EndDue(Time now) {
   while (const std::shared_ptr<Call> call = TakeDue(now)) {
     call->Revoke();
     if (call->in_use()) held_.push_back(call);
-    any = true;
   }
   LookAtHeld();
-  return any;
 }
 
 // A copy that is under way may yet be done, and its thread then lose its processor before it can say so.

@@ -23,8 +23,8 @@ class CallTable {
   // Ends a call that has no operation, at once. Its `done` does not run inside this.
   void Reject(const std::shared_ptr<Call>& call);
 
-  // For shutting down, with the loops stopped. Says whether there were any.
-  bool EndAll() { return EndDue(kNever); }
+  // For shutting down, with the loops stopped.
+  void EndAll() { EndDue(kNever); }
 
  private:
   friend class Call;
@@ -37,7 +37,7 @@ class CallTable {
   std::shared_ptr<Call> Remove(Call& call);
   std::shared_ptr<Call> TakeDue(Time now);
   void OnTimer();
-  bool EndDue(Time now);
+  void EndDue(Time now);
   void LookAtHeld();
 
   io::Loop& loop_;

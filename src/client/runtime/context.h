@@ -18,11 +18,10 @@
 namespace rangewell::client {
 
 struct Context {
-  Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, io::Loop& refusal_loop,
-          std::vector<std::string> metas, access::CredentialsPtr own_credentials, bool shared_memory)
+  Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
+          access::CredentialsPtr own_credentials, bool shared_memory)
       : credentials(std::move(own_credentials)),
         calls(timer_loop, loops),
-        refused_calls(refusal_loop, {}),
         dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transport::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
@@ -53,8 +52,6 @@ struct Context {
   Tallies tallies;
   Admission admission;
   CallTable calls;
-  // An overload has very many. A thread that has used up its share of a processor on those would wake late.
-  CallTable refused_calls;
   transfer::Dispatcher dispatcher;
   std::unique_ptr<transport::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<IoThread>> io_threads;
