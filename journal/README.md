@@ -168,6 +168,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [damaged-memory-dropped-the-disks-copy.md](bugs/damaged-memory-dropped-the-disks-copy.md): Damage in memory also dropped the sound copy on a drive
 - [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
+- [drain-and-cancel-took-turns.md](bugs/drain-and-cancel-took-turns.md): A drain and its cancellation overruled each other until one timed out
 - [drain-gave-up-on-a-resting-drive.md](bugs/drain-gave-up-on-a-resting-drive.md): A drain gave up while another node's drive rested
 - [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
 - [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied (open)
@@ -190,6 +191,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
 - [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota
+- [paused-in-a-commit.md](bugs/paused-in-a-commit.md): A put waits seconds for a node that is paused in its commit (open)
+- [prepared-date-replaced-the-committed.md](bugs/prepared-date-replaced-the-committed.md): A node's short pause failed puts that had a `ttl`
+- [probe-stopped-a-starting-node.md](bugs/probe-stopped-a-starting-node.md): The chart's liveness probe stopped a node that waited for a stalled drive
+- [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota (open)
 - [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
 - [recalled-tombstones-look-new.md](bugs/recalled-tombstones-look-new.md): A wipe and then a restore empty the disks of a node that missed no change
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
@@ -197,6 +202,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [repair-did-not-wait-for-running-witnesses.md](bugs/repair-did-not-wait-for-running-witnesses.md): A log was repaired without the witnesses that were running
 - [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
 - [restart-evicted-for-the-allowance.md](bugs/restart-evicted-for-the-allowance.md): A restart evicted objects for the allowance of keys and attributes
+- [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
 - [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*

@@ -20,6 +20,11 @@ Time Roster::connected_since() const {
   return loop_.Now() < last_heartbeat_ + 2 * kHeartbeatInterval ? connected_since_ : kNever;
 }
 
+Time Roster::FoundAt() const {
+  const Time since = connected_since();
+  return found_ >= since ? found_ : std::min(since, loop_.Now()) + kReconnectTime;
+}
+
 // Since when the other members' renewals have been read without a gap, or now if there is one.
 Time Roster::informed_since() const {
   return loop_.Now() < renewals_read_ + kSilenceLimit ? informed_since_ : loop_.Now();

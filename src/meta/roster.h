@@ -103,6 +103,11 @@ class Roster {
 
   // Since when heartbeats, from whichever nodes, have kept coming, or kNever if they have stopped.
   Time connected_since() const;
+  // When every node that runs will have had time to connect, at the earliest.
+  Time FoundAt() const;
+  bool found() const { return loop_.Now() >= FoundAt(); }
+  // It hears just the nodes that another server does, which they have all had time to find.
+  void NoteFound() { found_ = loop_.Now(); }
 
   // When the node will have been silent for a whole lease, at the earliest. A server that hears no node may
   // itself be cut off, so that time does not count. Nor is a node silent while another server hears it,
@@ -171,6 +176,7 @@ class Roster {
   io::Loop& loop_;
   const Time started_;
   Time connected_since_ = kNever;
+  Time found_ = kLongAgo;
   Time last_heartbeat_ = kLongAgo;
   Time informed_since_ = kNever;
   Time renewals_read_ = kLongAgo;

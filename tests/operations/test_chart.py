@@ -73,6 +73,13 @@ def test_the_chart_runs_as_many_meta_servers_as_it_is_told() -> None:
     assert rendered("meta.replicas=5")["StatefulSet/pool-meta"]["spec"]["replicas"] == 5
 
 
+def test_a_node_is_not_taken_for_dead_while_it_waits_for_a_stalled_drive() -> None:
+    (container,) = pod_spec("node")["containers"]
+    probe = container.get("startupProbe", container["livenessProbe"])
+    assert probe["httpGet"] == container["livenessProbe"]["httpGet"]
+    assert (probe.get("failureThreshold", 3) - 1) * probe.get("periodSeconds", 10) >= 2 * 30
+
+
 def test_a_node_gets_its_hosts_disks(host: Host) -> None:
     settings = "node.disk.paths={/mnt/a,/mnt/b}", "node.disk.size=32Mi"
     manifest = rendered(*settings)["DaemonSet/pool-node"]

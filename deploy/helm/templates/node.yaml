@@ -88,6 +88,8 @@ spec:
                       [ "$(grep -Ecx 'rangewell_node_(draining 1|replicas 0|incoming_replicas 0)' <&3)" = 3 ]
                     )
                     until drain || stays_empty; do sleep 1; done
+          # Its port opens only after its drives, for which it waits up to 30 s.
+          startupProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, periodSeconds: 1, failureThreshold: 300, terminationGracePeriodSeconds: 30}
           livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, terminationGracePeriodSeconds: 30}
           readinessProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 5, periodSeconds: 2}
           resources: {requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ $limit }}}, limits: {memory: {{ $limit }}}}

@@ -133,6 +133,8 @@ void DrainOperation::Withdraw(const PoolStatus& pool, const NodeStatus& node) {
 // Even a node that is draining is told, since that voids any older order to cancel that is on its way.
 void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel) {
   if (call_->revoked()) return;  // The caller has moved on, and may have given another order.
+  // It must see its order obeyed before another call's replaces it, or the two would take turns for good.
+  if (std::exchange(followed_, node.drain_order) != node.drain_order) pause_ = kShortestPause;
   for (const MetaStatus& meta : pool.metas) {
     wire::Message call;
     call.mutable_drain()->set_node(node_);

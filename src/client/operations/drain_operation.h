@@ -37,12 +37,14 @@ class DrainOperation final : public Operation {
   const CallPtr<Status> call_;
 
   uint64_t order_ = 0;
+  uint64_t followed_ = 0;              // The node's last order, when it was last told.
   bool begins_drain_ = false;          // The node was not draining when it was last told.
   std::optional<uint64_t> withdrawn_;  // An earlier order of this call, which is to be undone.
   std::optional<NodeStatus> obeyed_;   // The first report that showed the order.
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
-  Duration pause_ = 10ms;
+  static constexpr Duration kShortestPause = 10ms;
+  Duration pause_ = kShortestPause;
   std::unique_ptr<io::Timer> look_timer_;
   Lifetime lifetime_;
 };

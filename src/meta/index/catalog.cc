@@ -159,10 +159,9 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
   if (tenure_.views().IsForgotten(node.id)) return kLongAgo;
   if (tenure_.views().PlaceOf(node.id) == Views::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
-  const Time hearing_since = std::min(roster.connected_since(), services_.loop.Now());
   return node.stream > 0 || tenure_.views().HasResigned(node.id)
              ? roster.SilentForALeaseAt(node)
-             : std::max(roster.UnheardForALeaseAt(node), hearing_since + Roster::kReconnectTime);
+             : std::max(roster.UnheardForALeaseAt(node), roster.FoundAt());
 }
 
 void Catalog::Count(NodeId node, Unheard& unheard) const {
@@ -188,7 +187,7 @@ const Catalog::Findings& Catalog::Survey() const {
   const Views::Place unnamed = views.place_of_unnamed();
   if (unnamed != Views::kStranger) {
     const bool leased = unnamed == Views::kMember;
-    const bool may_be_cut_off = now < std::min(roster.connected_since(), now) + Roster::kReconnectTime;
+    const bool may_be_cut_off = now < roster.FoundAt();
     const bool newly_silent = leased && now < taken_over() + kLeaseWait;
     survey_.unknown = {newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
   }

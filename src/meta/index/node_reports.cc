@@ -53,8 +53,7 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
     entry->size = item.size();
     entry->origin = origin;
   }
-  // A replica that was only prepared has an expiry from before the commit.
-  entry->origin.expires_ms = std::max(entry->origin.expires_ms, origin.expires_ms);
+  entry->origin.expires_ms = Puts::NewerExpiry(entry->origin.expires_ms, origin.expires_ms);
   if (entry->phase == Entry::kLive) {
     const Time used = catalog_.services().loop.Now() - std::chrono::milliseconds(item.unused_ms());
     entry->last_used = std::max(entry->last_used, used);

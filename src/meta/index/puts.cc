@@ -26,6 +26,11 @@ bool IsOnlyPrepared(uint64_t expires_ms) { return expires_ms != 0 && expires_ms 
 
 }  // namespace
 
+uint64_t Puts::NewerExpiry(uint64_t one_ms, uint64_t other_ms) {
+  return std::ranges::max(one_ms, other_ms, {},
+                          [](uint64_t ms) { return std::pair(ms % kPreparedExpiryStep != 0, ms); });
+}
+
 void Puts::WhenAll::operator()(bool published) const {
   tally_->all_published &= published;
   if (--tally_->waiting == 0) tally_->done(tally_->all_published);

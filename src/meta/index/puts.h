@@ -33,6 +33,8 @@ class Puts {
   // `provisional` if this owner knows of no commit, and so has only the expiry that was prepared.
   void FinishCommit(Entry& entry, NodeId node, bool provisional);
   void NotePublished(const Entry& entry, NodeId node);  // The node has reported that.
+  // Of two that replicas of one version carry. A commit's beats one that was only prepared.
+  static uint64_t NewerExpiry(uint64_t one_ms, uint64_t other_ms);
 
  private:
   using NodeIds = absl::InlinedVector<NodeId, 4>;

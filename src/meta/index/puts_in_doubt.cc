@@ -93,6 +93,10 @@ wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const s
     return no_targets;
   }
   if (IsComplete(entry)) return Exists(entry.version, /*complete=*/true);
+  // It may have been read, and then removed, so it cannot be stored anew.
+  if (catalog_.HasExpired(entry))
+    return wire::ResponseMessage(wire::UNAVAILABLE,
+                                 "its ttl passed before all its replicas were confirmed: put it again");
   // A holder that has yet to report needs no stand-in.
   const bool reporting =
       NodesAreAttaching() || (services_.roster.young() && catalog_.UnheardOf(&entry).leased);

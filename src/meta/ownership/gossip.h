@@ -20,7 +20,8 @@ class Gossip {
 
   void AddTo(wire::MemberRenewal& renewal) {
     heard_ = roster_.Heard();
-    const uint64_t digest = std::accumulate(heard_.nodes().begin(), heard_.nodes().end(), uint64_t{0});
+    const uint64_t digest = DigestOf(heard_);
+    renewal.set_found(roster_.found());
     renewal.set_heard_digest(digest);
     if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
       *renewal.mutable_heard() = heard_;
@@ -63,7 +64,19 @@ class Gossip {
     roster_.RenewalsWereRead();
   }
 
+  // Another member's renewal that has changed since the last poll. Without this, a server that has just
+  // started would hold up misses and puts for a node that has long been absent.
+  void TakeChanged(const wire::MemberRenewal& renewal, Duration since_last_poll) {
+    if (since_last_poll < 2 * kRenewalInterval && renewal.found() &&
+        renewal.heard_digest() == DigestOf(heard_))
+      roster_.NoteFound();
+  }
+
  private:
+  static uint64_t DigestOf(const wire::Heard& heard) {
+    return std::accumulate(heard.nodes().begin(), heard.nodes().end(), uint64_t{0});
+  }
+
   // A node is listed twice if only its small packets arrive. It is not silent, but its owner learns nothing.
   static std::vector<uint64_t> HeardWell(const wire::Heard& heard) {
     std::vector<uint64_t> well;

@@ -429,8 +429,10 @@ void Membership::WatchRenewals(const ledger::Page& page) {
     Watch& watch = watches[member.id()] = {*cell->value};
     const auto found = watches_.find(member.id());
     if (wire::MemberRenewal renewal; renewal.ParseFromString(watch.renewal)) {
-      if (member.id() != id_ && found != watches_.end())
+      if (member.id() != id_ && found != watches_.end()) {
         watch.lead = gossip_.Follow(found->second.lead, watched, renewal);
+        if (found->second.renewal != watch.renewal) gossip_.TakeChanged(renewal, watched);
+      }
       watch.nodes = renewal.nodes();
       watch.unsteady = renewal.unsteady();
       if (member.id() != id_) others.push_back(std::move(renewal));

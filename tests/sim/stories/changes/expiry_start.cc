@@ -57,6 +57,35 @@ TEST_P(ExpiryStart, NorIfThatTakesLongerThanTheTtl) {
   ExpectLife(2s);
 }
 
+TEST_P(ExpiryStart, AHolderThatReturnsHavingOnlyPreparedFailsNoPut) {
+  Begin({.nodes = 2});
+  const Call& put = BeginPut(1h);
+  Program& late = UntilHalfCommitted("k");
+  Cut(late, Owner("k"));
+  sim->network().ResetConnections(late.id(), 100);
+  sim->RunFor(200ms);
+  Heal();
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+}
+
+// A reader may have seen it, and a remove have come since, so it is not stored anew.
+TEST_P(ExpiryStart, APutWhoseObjectExpiresBeforeAllItsReplicasAreCompleteEndsAtOnce) {
+  Begin();
+  const Call& put = BeginPut(2s);
+  sim->Pause(UntilHalfCommitted("k"));
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+  EXPECT_LT(put.end - put.start, 6s);
+}
+
+// A known issue.
+TEST_P(Story, APutStillWaitsSecondsForANodeThatIsPausedInItsCommit) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  sim->Pause(UntilHalfCommitted("k"));
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+  EXPECT_GT(put.end - put.start, 2s);
+}
+
 TEST_P(ExpiryStart, AHolderThatTheNextOwnerCommitsGetsTheDateOfOneThatHadCommitted) {
   const Call& put = BeginPutThroughAStall(/*ttl=*/20s, /*stall=*/1200ms);
   UntilDecided("k");

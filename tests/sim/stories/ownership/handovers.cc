@@ -34,6 +34,19 @@ TEST_P(Story, ARestartedMetaServerStallsNoPut) {
   EXPECT_EQ(&Owner("k"), &meta);
 }
 
+// A repaired log counts on absent nodes that nobody can name, until an operator forgets them.
+TEST_P(Story, NorDoesItWaitForNodesToFindItLongAfterAWipe) {
+  Begin({.metas = 3, .shards = 8});
+  Put("old");
+  sim->ReplaceLedger({});
+  sim->RunFor(60s);
+  for (Program& meta : sim->metas()) {
+    sim->Leave(meta);
+    Until([&] { return !meta.running(); });
+    EXPECT_LT(LongestPutDuring(*sim, 800ms, [&] { sim->Start(meta); }), 1s);
+  }
+}
+
 TEST_P(Story, AServerThatJoinsJustAfterAnotherHasDiedFailsNoLookup) {
   Begin({.spare_metas = 1, .shards = 16});
   for (int key = 0; key < 32; ++key) Put(std::to_string(key));
