@@ -12,6 +12,8 @@ A job that ends between two of its client's calls now keeps its count for a seco
 **Attempts.** Counting the rest as the shard is handed over fails, since a closing shard mostly has no call to answer. With the first version, the answer with the count could itself be lost: 371 of 400. A client that has heard no count now asks for a new stamp, and the owner counts again.
 By reading, clears that ran together could count an object twice, since a call that was told to wait passed for an interruption. Now only a lost answer or a new owner does.
 
-**The cost.** A further pass over the index, and a round trip, for each shard. An interrupted count can include an object that was evicted or removed during the clear.
+**The cost.** A further pass over the index, and a round trip, for each shard.
+
+**Still open.** An interrupted count can include an object that was evicted or removed during the clear. That came with this fix, and was first written down as a cost. The count was then short by hundreds, so the fix stays. `IsStillTooHighIfObjectsWentInAnotherWayWhileItWasInterrupted` shows it.
 
 **The tests.** The three stories of `ClearCount` failed on 4 of 4 seeds before.

@@ -10,6 +10,10 @@ class ClearCount : public Story {
 
   void SetUp() override {
     Begin({.nodes = 3, .shards = 16});
+    Fill();
+  }
+
+  void Fill() {
     for (int i = 0; i < kKeys; ++i) sim->Put(0, std::to_string(i), 100, 30s);
     sim->AwaitCalls();
     sim->RunFor(1s);
@@ -43,6 +47,26 @@ TEST_P(ClearCount, IsWholeThoughAServerDies) {
   Until([&] { return Total(&meta::Stats::retirements) >= kKeys / 4; });
   sim->Kill(Owner("0"));
   ExpectAllCounted(clear);
+}
+
+// A known issue.
+TEST_P(ClearCount, IsStillTooHighIfObjectsWentInAnotherWayWhileItWasInterrupted) {
+  int64_t counted = 0;
+  for (int round = 0; round < 10 && counted <= kKeys; ++round) {
+    if (round > 0) Fill();
+    for (const Program& meta : sim->metas()) Slow(Client(0).id(), meta.id(), 300ms);
+    const Call& clear = sim->Clear(0, 60s);
+    sim->RunFor(650ms);  // The first shards have been counted.
+    std::vector<const Call*> removes(kKeys);
+    for (int i = 0; i < kKeys; ++i) removes[i] = &sim->Remove(1, std::to_string(i), 30s);
+    sim->RunFor(100ms);
+    sim->network().ResetConnections(Client(0).id(), 100);
+    Heal();
+    sim->AwaitCalls();
+    EXPECT_CODE(clear, kOk);
+    counted = static_cast<int64_t>(clear.cleared) + std::ranges::count(removes, true, &Call::yes);
+  }
+  EXPECT_GT(counted, kKeys);
 }
 
 }  // namespace
