@@ -14,3 +14,8 @@ The half second is gone, and so is the server's comparison of maps, which missed
 **An option that was dropped.** A copy could record the size of its quota. But a node cannot tell a namespace with no quota from one whose server it has not heard, so it would miss a first quota.
 
 **The test.** `SoDoesOneThatIsLoweredWhileTheNodeIsAway`, which fails on all eight seeds with the half second put back. The tester's script shows no harm.
+
+## A second way
+
+A new run of `SoDoesOneThatIsLoweredWhileTheNodeIsAway` left 50 objects under a quota of 8. The node heard of the lowering before it had caught up, and the namespace's shard then changed hands.
+It took that for a lifting, and forgot that its copies had yet to count. It now remembers. The test is `ALoweringOutlastsTheServerThatToldOfIt`.

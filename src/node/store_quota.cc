@@ -32,9 +32,12 @@ void Store::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
   }
 }
 
+// It may only be passing to another server, which gives the same lowering.
 void Store::ForgetQuota(uint64_t mark) {
   std::lock_guard lock(mutex_);
-  quotas_.erase(mark);
+  Quota& quota = quotas_[mark];
+  quota.bytes = 0;
+  if (!quota.recounting) quotas_.erase(mark);
 }
 
 void Store::NoteQuotasRevision(uint64_t revision) {

@@ -249,6 +249,18 @@ TEST_F(RoomTest, ButAtOnceForAnExcessThatNoPutHasCaused) {
   EXPECT_TRUE(store_->Peek(VersionFor(written_ - 10)));
 }
 
+TEST_F(RoomTest, ALoweringOutlastsTheServerThatToldOfIt) {
+  Start(4 * kMiB, {});
+  store_->NoteDisksInPool();
+  Write(Arrival::kRepair, Age());
+  const uint64_t mark = MarkOf(VersionFor(0));
+  ASSERT_EQ(store_->Trim(mark, UINT64_MAX, kMiB).value_or(QuotaUse()).waived_bytes, kSize);
+  store_->NoteQuota(mark, kMiB, /*lowered=*/1);
+  store_->ForgetQuota(mark);
+  store_->NoteQuota(mark, kMiB, /*lowered=*/1);
+  EXPECT_EQ(store_->Trim(mark, 0, kMiB).value_or(QuotaUse()).bytes, kSize);
+}
+
 TEST_F(RoomTest, AWaivedCopyLeavesMemoryOnceADriveHasRoom) {
   Start(4 * kMiB, {16 * kMiB});
   Put(300);
