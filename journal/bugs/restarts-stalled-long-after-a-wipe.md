@@ -1,5 +1,7 @@
 # Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s
 
+**This bug is open in part.**
+
 **Who found it.** A tester of the operator's tools, a model.
 
 **How it showed.** Puts took 5.3 s, and lookups of absent keys were *unavailable*, in every rolling restart until `forget absent`. `217af9ec` does it after a wipe.
@@ -10,3 +12,9 @@
 My first thought was to fail `/readyz` for those 5 s, but a server takes its shards back at once, so they would have stalled all the same.
 
 **The test.** `NorDoesItWaitForNodesToFindItLongAfterAWipe` failed on 8 seeds of 8 before.
+After a wipe, the tester's script now has a longest put of 0.06 s.
+
+## Still open
+
+After a reboot it has 2.1 s. The absent node has a name there, and a new server also gives the others 3 s to say that they hear it. One other's word does not speak for a third.
+`ButItStillWaitsToLearnWhetherOthersHearAnAbsentNodeWhoseKeysNobodyKnows` shows it.

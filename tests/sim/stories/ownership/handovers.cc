@@ -47,6 +47,21 @@ TEST_P(Story, NorDoesItWaitForNodesToFindItLongAfterAWipe) {
   }
 }
 
+// A known issue.
+TEST_P(Story, ButItStillWaitsToLearnWhetherOthersHearAnAbsentNodeWhoseKeysNobodyKnows) {
+  Begin({.shards = 8});
+  MakeAbsentAndUnknown(sim->nodes()[0]);
+  sim->RunFor(30s);
+  Program& meta = Owner("k");
+  sim->Leave(meta);
+  Until([&] { return !meta.running(); });
+  sim->Start(meta);
+  Until([&] { return sim->OwnerOf("k") == &meta; });
+  const Call& put = Put("k");
+  EXPECT_GT(put.end - put.start, 1s);
+  EXPECT_LT(put.end - put.start, 4s);
+}
+
 TEST_P(Story, AServerThatJoinsJustAfterAnotherHasDiedFailsNoLookup) {
   Begin({.spare_metas = 1, .shards = 16});
   for (int key = 0; key < 32; ++key) Put(std::to_string(key));
