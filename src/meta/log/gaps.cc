@@ -1,6 +1,7 @@
 #include "meta/log/gaps.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "meta/log/past.h"
@@ -62,6 +63,21 @@ uint64_t LastUnknownEpochOf(const LogState& log, std::span<const LogState> ends)
   return forgotten > log.head.forgotten_epoch() ? forgotten : LastUnknownEpoch(log.head);
 }
 
+// Whether `count` of these runs, which are sorted, add up to `sum`. It says no if there are too many ways to
+// try.
+bool SomeAddUpTo(std::span<const Incarnation> runs, size_t count, uint64_t sum) {
+  constexpr size_t kFew = 16;
+  if (count > runs.size()) return false;
+  if (2 * count > runs.size())
+    return SomeAddUpTo(runs, runs.size() - count, std::reduce(runs.begin(), runs.end()) - sum);
+  if (count == 0) return sum == 0;
+  if (count == 1) return std::ranges::binary_search(runs, sum);
+  for (size_t i = 0; i < runs.size() && runs.size() <= (count == 2 ? kFew * kFew : kFew); ++i) {
+    if (SomeAddUpTo(runs.subspan(i + 1), count - 1, sum - runs[i])) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void OpenGaps(LogState& log, std::span<const wire::Mark* const> marks, uint64_t epoch, bool unchanged,
@@ -121,14 +137,19 @@ const NodeList::Members& LatestMembersOf(const LogState& log) {
 
 void Gaps::NoteMark(Incarnation run, const wire::Mark& mark) {
   if (log_.draft().head.gaps().empty()) return;
-  if (heard_.insert(run).second) sum_of_heard_ += run;
+  heard_.insert(run);
   for (const wire::Gap& gap : log_.draft().head.gaps()) {
     if (wire::ShowsMembership(mark, gap.view())) self_named_[gap.view()].insert(run);
   }
-  // The sum is for a member that never got a mark with its view.
   const auto closed = [&](const wire::Gap& gap) {
-    return gap.members() > 0 &&
-           (self_named_[gap.view()].size() >= gap.members() || sum_of_heard_ == gap.sum_of_runs());
+    if (gap.members() == 0 || heard_.size() < gap.members()) return false;
+    const std::set<Incarnation>& named = self_named_[gap.view()];
+    if (named.size() >= gap.members()) return true;
+    // A member that never got a mark with its view shows only in the sum.
+    std::vector<Incarnation> others;
+    std::ranges::set_difference(heard_, named, std::back_inserter(others));
+    return SomeAddUpTo(others, gap.members() - named.size(),
+                       gap.sum_of_runs() - std::reduce(named.begin(), named.end()));
   };
   if (std::ranges::none_of(log_.draft().head.gaps(), closed)) return;
   auto& gaps = *log_.Amend().head.mutable_gaps();

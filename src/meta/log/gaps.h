@@ -40,7 +40,6 @@ class Gaps {
  private:
   ShardLog& log_;
   std::set<Incarnation> heard_;
-  uint64_t sum_of_heard_ = 0;
   std::map<uint64_t, std::set<Incarnation>> self_named_;  // By the view's tag.
 };
 

@@ -124,6 +124,7 @@ TEST_P(NoRepair, ForAHolderWhoseRunTheNewOwnerHasYetToMeet) {
   Put("k");
   ASSERT_TRUE(late.Holds(Latest("k").version));
   sim->Leave(owner);
+  Until([&] { return !owner.running(); });
   sim->RunFor(1500ms);
   Heal();
   sim->RunFor(10s);
