@@ -84,7 +84,6 @@ void Drive::Run(uint64_t number) {
     if (direction == Transfer::kFlush) medium_.Flush();
     if (direction != Transfer::kWrite) continue;
     if (medium_.one_write_fails_in != 0 && dice_.Below(medium_.one_write_fails_in) == 0) {
-      ++medium_.failed_writes;
       medium_.unwritten_ends.insert(offset + bytes.size());
       return done(EIO);
     }

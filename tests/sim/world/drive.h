@@ -23,7 +23,6 @@ class Medium {
   void RotAFrame(Dice& dice);
 
   uint64_t one_write_fails_in = 500;  // Or 0, for none.
-  uint64_t failed_writes = 0;         // Since its node last began to close it.
   std::set<uint64_t> unwritten_ends;  // Where a failed write ended, and no sound one has ended since.
   bool stalled = false;
   bool reads_fail = false;
