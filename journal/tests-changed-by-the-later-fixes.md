@@ -77,4 +77,18 @@ Three of [the corrections](bugs/documents-contradict-each-other.md) took the wea
 
 ## What became of the simulator's remedies
 
-A fixer, a model, tried them.
+A fixer, a model, tried them. [The runs](seeds.md#lost-ledgers) from then on had the narrower checks.
+
+| What | Outcome |
+| --- | --- |
+| The excuse for held replicas | Applied. No story or seed failed for it. Few seeds have 30 calm seconds before their end, so an unrelated death still excuses most holds there |
+| The excuse for clones | Applied, as `Program::ousted` |
+| `AnOwnerWhoseRenewals...` | Applied: it has its old timing, and passes |
+| `NodesThatWereCutOffThroughAWipe...` | Split in two. **The old form failed 4 of its 8 seeds,** since a running server vouches only if the shard comes back to it. So the story without an operator has one meta server, and not two |
+| `AwaitFirstRelay` | Applied, and passes |
+| `lost` in a drain | Applied. A node must have had the object, and also a fault or an eviction, or two drains could excuse each other |
+| `replaced_pool` | Deleted, and put back. 50000864 and 50001192 lose an `init --replace` that no node had obeyed, which the promises allow |
+| `Pool::HandOver` | It excused more than the promises do: any failed write during the stop excused a whole drive. That is gone, and 1,200 seeds with drives passed. A replica that it has excused is now checked again if its drive comes back |
+| `MissedChanges` | Unchanged. By reading, it is narrower than promise 10. But **no check follows a replica on a disk until its node has judged it,** so only stories notice a disk that is emptied without need |
+| `OwnerMayCountOn` | Without it, 1 of 3,600 seeds fails (10401661). It stays, for [the reasons given](bugs/needless-repairs.md#still-open), with its story and known issue |
+| `kQuickCommits` | At 0, 7 of 900 seeds fail. With the owner confirming every commit, none of those 900 does. That was not kept: it costs each put a round trip and two messages for each replica, and no caller can tell the difference, since a holder can as well die just after confirming. It now has a story and a known issue |

@@ -9,7 +9,7 @@ One further node, such as one that had joined since, spoiled that sum for good. 
 
 **The fix.** `Gaps::NoteMark` takes off the members that name themselves, and looks among the other nodes for some that make up the rest. The three seeds then pass.
 
-**The test.** `NoHoldOutlastsTheReturnOfWitnessesThatMissedTheirView`, which fails on all its seeds under the old rule.
+**The test.** `NoHoldOutlastsTheReturnOfWitnessesThatMissedTheirView`, which failed on all its seeds under the old rule.
 
 **Wrong guesses.** Two earlier forms of the story passed without the fix. Their witnesses were paused, and probably read the mark from their sockets on waking.
 
