@@ -144,6 +144,8 @@ void NodeReports::TakeFailure(NodeId node, const wire::Inventory::Item& item) {
     return RememberFailure(node, version, item.key(), item.digest());
   const bool held = IsListed(*entry, node) && entry->CopyOn(node)->state == Copy::kHeld;
   entry->AddCopyOn(node).failed = !held;
+  // The entry may be forgotten, before a disk brings the version back.
+  if (!held) RememberFailure(node, version, item.key(), item.digest());
 }
 
 void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {

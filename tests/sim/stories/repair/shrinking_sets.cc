@@ -88,6 +88,27 @@ TEST_P(ManyLosses, AreAllMadeGoodIfTheyComeJustBeforeAnInventory) {
   EXPECT_EQ(CountOn(first()) + CountOn(third), versions.size());
 }
 
+// The owner meanwhile knows of no replica, and so forgets the object.
+TEST_P(ManyLosses, NorIsOneForgottenUntilADiskBringsTheOtherReplicaBack) {
+  BeginWithTwoHolders();
+  Program& third = sim->AddNode();
+  sim->RunFor(2s);
+  const std::vector<Medium> before = first().media;
+  sim->Drain(0, first(), 60s, [](const Status&) {});
+  Until([&] { return first().node->stats().replicas == 0; });
+  sim->RunFor(100ms);
+  sim->Kill(first());
+  first().media = before;
+  third.node->store().ReportDamage(versions[0]);
+  sim->network().ResetConnections(second().id(), 100);  // So that only an inventory tells of it.
+  second().node->store().ReportDamage(versions[0]);
+  sim->RunFor(3s);
+  sim->Start(first());
+  sim->RunFor(20s);
+  EXPECT_TRUE(first().Holds(versions[0]));
+  EXPECT_TRUE(second().Holds(versions[0]) || third.Holds(versions[0]));
+}
+
 // The disk still names the drained node. With the second seed, that drain has been cancelled.
 TEST_P(ManyLosses, OfADrainAreNoEvictionsToADiskWithOldSets) {
   BeginWithTwoHolders();
