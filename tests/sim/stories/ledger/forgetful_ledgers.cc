@@ -333,6 +333,23 @@ TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded)
   EXPECT_CODE(Read("removed", 1), kMiss);
 }
 
+// A known issue. The old owner runs throughout, and could vouch for the lost log.
+TEST_P(ForgetfulLedger, ButTheyStillHoldItIfAnotherServerGetsTheShard) {
+  Begin({.nodes = 5, .shards = 1});
+  Put("kept", /*replicas=*/5);
+  for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
+  for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
+  Program& owner = Owner("kept");
+  sim->ReplaceLedger({});
+  sim->RunFor(500ms);
+  Cut(owner.id(), sim->ledger().place().id);
+  sim->RunFor(30s);
+  Heal();
+  sim->RunFor(25s);
+  EXPECT_CODE(Read("kept", 1), kMiss);
+  AcceptTheRiskFor("kept");
+}
+
 TEST_P(ForgetfulLedger, TheyKeepItForAnOperatorIfNoServerThatSawTheWipeIsLeft) {
   Begin({.nodes = 5, .shards = 1});
   for (const char* key : {"kept", "removed"}) Put(key, /*replicas=*/5);
