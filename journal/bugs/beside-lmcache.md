@@ -14,6 +14,6 @@
 **Options that were not taken.** Refusing the pair would stop engines that start today. Never letting LMCache delay a free would remove the guard,
 but the scheduler hears of a store only after its step, and an abort can come before that.
 
-**Tests.** `tests/engines/test_lmcache_beside.py`, on a real engine. Each failed before. The tester's load with faults then ran for 45 s, with 112 clients that left, and none of 290 checked answers was wrong.
+**Tests.** `tests/engines/test_lmcache_beside.py`, on a real engine. Each failed before. The first two forms of the last passed without its fix, since the engine's own cache had the prefix too. The tester's load with faults then ran for 45 s, with 112 clients that left, and none of 290 checked answers was wrong.
 
 **Not run.** The pair on vLLM 0.36: LMCache 0.5.7 cannot be imported there, with or without Rangewell.

@@ -97,19 +97,20 @@ def test_a_request_may_end_before_lmcache_has_been_asked_about_it(site: Site) ->
 
 def test_a_request_whose_load_fails_runs_though_lmcache_has_since_got_its_prefix(site: Site) -> None:
     engine, prompt = site.first, random_tokens("fails", 400)
-    first = engine.submit(prompt, kv_transfer_params={"lmcache.max_offload_tokens": 0})
-    assert first.saved() == [384]
-    engine.empty_own_cache()
-    chunks = len(list(site.pool.keys("lmcache/")))
+    earlier = set(site.pool.keys("lmcache/"))
+    expected = site.fill(prompt)
+    keys = eventually(lambda: set(site.pool.keys("lmcache/")) - earlier)
+    chunks = {key: site.pool.read(key, timeout=PATIENCE) for key in keys}
+    for key in keys:
+        site.pool.remove(key, PATIENCE)
+    engine.post("/pause")  # This empties the engine's cache, and LMCache's own.
+    engine.post("/resume")
     with engine.transfers_held():
         completion = loading(engine, prompt)
-        assert engine.submit(prompt, prompt_logprobs=0).tokens  # It computes the prefix.
-        eventually(lambda: len(list(site.pool.keys("lmcache/"))) > chunks)
+        for key, chunk in chunks.items():
+            site.pool.put(key, chunk, PATIENCE)
         remove_all_but_lmcaches(site)
-        # The engine's own cache must lose the prefix too.
-        for seed in range(32):
-            assert engine.submit(random_tokens(seed, 128), max_tokens=1).tokens
-    assert completion.tokens == first.tokens
+    assert (completion.tokens, completion.loaded()) == (expected, [0])
 
 
 def test_requests_are_reset_and_paused_beside_the_transfers_of_both(site: Site) -> None:
