@@ -1,6 +1,7 @@
 """How weights are named as an engine loads them."""
 
 import logging
+import mmap
 import os
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -233,11 +234,20 @@ def test_later_only_a_write_to_bytes_that_the_engine_uses_ends_the_trust(
     assert (model.a.item(), weights.trusted) == ((2, False) if in_place else (1, True))
 
 
-@known_issue()
 def test_so_does_one_that_keeps_the_files_time(tmp_path: Path) -> None:
     file = tmp_path / "model"
     weights = loaded(mapped(file, 1.0), model := Model(in_place=True))
     overwrite(file, 2.0)
+    os.utime(file, (0, 0))
+    assert (model.a.item(), weights.trusted) == (2, False)
+
+
+@known_issue()
+def test_so_does_such_a_write_through_a_mapping(tmp_path: Path) -> None:
+    file = tmp_path / "model"
+    weights = loaded(mapped(file, 1.0), model := Model(in_place=True))
+    with file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as memory:
+        memory.write(safetensors.torch.save({"a": torch.full((1,), 2.0)}))
     os.utime(file, (0, 0))
     promise(model.a.item() == 1 or not weights.trusted, "other weights have the same name")
 
