@@ -42,17 +42,16 @@ So all that begins to count without a put yields, and what has yielded is no put
 
 At first replicas yielded to any excess. So each put waived a copy, and [every drain added to the namespace's memory](bugs/quotas-loosened-by-holds-and-disks.md). A put also sent an object in use back to its disk, while unread ones stayed.
 
-Each report now says what puts have added, less what has left. The server keeps the sum, between 0 and the excess. While the excess is larger, replicas yield as before. The rest evicts in the order of use, after those that are idle and that a drive can take.
+Each report now says what puts have added, less what has left. The server keeps the sum, between 0 and the excess. While the excess is larger, replicas yield as before. The rest evicts in the order of use, but only while the pool has no disk and the namespace no waived replica.
 This is the debt that was rejected above, but beside the charges and not in their place. A takeover or a lost report forgets it, and that only makes something yield.
 
-A waiver also ends. The node saves the copy once a drive has room, and the server has it count again once the quota has.
+A node also saves a waived copy once a drive has room, as `AWaivedCopyLeavesMemoryOnceADriveHasRoom` shows.
 
-`ThoseThatDidNotFitCountAgainOnceThereIsRoom` failed before. The store's side has `AWaivedCopyLeavesMemoryOnceADriveHasRoom` and `AnObjectInUseThatADriveHasLeavesMemoryForAPutsQuotaOnlyOnceItIsIdle`.
+We first used the sum in every pool, let an object in use keep its memory, and had a waived copy count again when its quota had room. That [cost objects](bugs/tighter-quotas-evicted.md), and was undone.
 
 ## The price
 
 - A namespace at its quota gets little from promotions: what is promoted is the first to leave.
-- Copies that fit the quota, and promoted objects in use, take room in it. So puts begin to evict sooner than they would have without them.
 - A waived copy that no drive has room for stays in memory, so the namespace holds more than its quota. It goes when the node needs room, or the quota is lowered. Meanwhile puts evict newer objects, as they would if it were on a disk.
   With no room in the quota or on a drive, a copy must evict, exceed the quota, or not be made. The last would leave such a node undrainable, and its objects unrepaired, beside free memory.
 - About 60 bytes of heap for each replica that can yield, and as much again for a copy.

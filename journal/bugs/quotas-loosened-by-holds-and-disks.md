@@ -18,7 +18,7 @@
 
 **The cause.** Nothing cleared `has_had_disks`. We first took that for all of it, but a pool that still has its disks grew in the same way: a copy that had fitted the quota was waived to make room for the next put.
 
-**The fix.** [Copies yield only to an excess that no put has caused](../quotas-and-disks.md#whose-excess). And a server stops saying that the pool has disks 10 minutes after the last sign that a copy could add to what counts.
+**The fix.** Once the disks have gone, [copies yield only to an excess that no put has caused](../quotas-and-disks.md#whose-excess). And a server stops saying that the pool has disks 10 minutes after the last sign that a copy could add to what counts.
 Signs are a node with a disk, a waived replica, a change of the map, and a gap in the heartbeats. A copy that waits for room, a hold and a lost ledger keep the time from running.
 
 **An option that was dropped.** To clear the flag when the log names no drive. A waived replica outlives the last disk, and the next drain would have evicted for its copy.

@@ -234,9 +234,9 @@ class Store {
   // `step`. Those that yield go first, and an object that alone exceeds the quota is reported as one of them.
   std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step, TrimScope scope = {});
   // Each of these two is false if it must be called again to finish. The first sends waived replicas to a
-  // drive that has room, or else counts them again, and takes their size off `room`. The second is for the
-  // thread that sets the holds, and exempts what is held from its quota.
-  bool EndWaivers(uint64_t mark, uint64_t& room);
+  // drive that has room. The second is for the thread that sets the holds, and exempts what is held from its
+  // quota.
+  bool SaveWaived(uint64_t mark);
   bool FollowHolds();
   // What the meta servers say, as in wire::MetaHeartbeat.
   void NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered);
@@ -364,7 +364,7 @@ class Store {
   Pin Yield(Replica& replica);
   void SetCharge(Replica& replica, Charge charge);  // For one that is published and in memory.
   bool IsHeld(const Replica& replica);
-  bool CanGoToADrive(const Replica& replica, Time now) const;
+  bool CanGoToADrive(const Replica& replica) const;
   QuotaVictim ChooseForQuota(uint64_t mark, bool for_puts);
   Replica* FindOversized(uint64_t mark, const Quota& quota) const;
   void AddCopy(Replica& replica);

@@ -2,18 +2,15 @@
 //
 // A quota counts what is in memory, so a promotion adds to it, and so does a copy of a replica that was on a
 // disk. Neither may cost an object. Such replicas therefore *yield*: they cease to count without being lost,
-// and the pool evicts for a quota only when no node has one left, or puts have caused all of the excess.
+// and the pool evicts for a quota only when no node has one left. Once the pool has no disk and nothing is
+// waived, copies no longer yield to puts.
 //
 // A copy that has yielded is as good as on a disk, even while no drive has room for it: no put evicts it for
-// the quota. It counts again if the quota has room for it, or is lowered.
+// the quota. Only a lower quota makes it count again.
 #include "node/store_disk.h"
 
 namespace rangewell::node {
 namespace {
-
-// Until then a replica that a drive has too keeps its place in the order of use.
-constexpr Duration kInUseFor = 30s;
-constexpr int kMaxPassedOver = 32;  // For each victim.
 
 uint64_t SizeToReport(const Replica* replica) {
   return replica != nullptr ? std::max<uint64_t>(replica->size, 1) : 0;
@@ -106,41 +103,29 @@ bool Store::FollowHolds() {
   return false;
 }
 
-// Whether it can leave memory without being lost, or missed by its readers.
-bool Store::CanGoToADrive(const Replica& replica, Time now) const {
-  const bool copy = replica.charge != Charge::kFull;
-  if (!replica.outgoing && (copy ? replica.BeingRead(now) : now - replica.last_used < kInUseFor))
-    return false;
+bool Store::CanGoToADrive(const Replica& replica) const {
   if (disk_->tier().Open(replica)) return disk_->CanLeaveMemory(replica);
-  return copy && storage::EvictionPolicy::Is(replica, Kind::kSavable) &&
+  return storage::EvictionPolicy::Is(replica, Kind::kSavable) &&
          disk_->tier().FreeBytes(arena_->page_size()) >= replica.size;
 }
 
-bool Store::EndWaivers(uint64_t mark, uint64_t& room) {
+bool Store::SaveWaived(uint64_t mark) {
+  if (!disk_) return true;
   for (size_t left = kReplicasPerLock; left > 0; --left) {
     Pin demoted;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
-    const Time now = hooks_.now();
-    Replica* next =
-        waived_.Oldest(mark, [&](const Replica& one) { return one.outgoing || one.BeingRead(now); });
-    if (next != nullptr && disk_ && CanGoToADrive(*next, now)) {
-      demoted = Yield(*next);
-      continue;
-    }
-    next = waived_.Oldest(mark);
-    if (next == nullptr || room == 0 || next->size > room) return true;
-    room -= next->size;
-    SetCharge(*next, Charge::kCopy);
+    const auto stays = [now = hooks_.now()](const Replica& one) {
+      return one.outgoing || one.BeingRead(now);
+    };
+    Replica* next = waived_.Oldest(mark, stays);
+    if (next == nullptr || !CanGoToADrive(*next)) return true;
+    demoted = Yield(*next);
   }
   return false;
 }
 
 Store::QuotaVictim Store::ChooseForQuota(uint64_t mark, bool for_puts) {
-  Replica* replica = for_puts ? nullptr : yielding_.Oldest(mark);
-  if (for_puts && disk_) {
-    const auto stays = [&, now = hooks_.now()](const Replica& one) { return !CanGoToADrive(one, now); };
-    replica = yielding_.Oldest(mark, stays, kMaxPassedOver);
-  }
+  Replica* replica = for_puts && !disk_ ? nullptr : yielding_.Oldest(mark);
   if (replica != nullptr) return {.replica = replica, .yields = true, .goes_first = true};
   if (Replica* oversized = FindOversized(mark, quotas_[mark]))
     return {.replica = oversized, .goes_first = true};
@@ -150,7 +135,7 @@ Store::QuotaVictim Store::ChooseForQuota(uint64_t mark, bool for_puts) {
     if (chosen == nullptr) return {.unfinished = unfinished};
     replica = chosen;
   }
-  return {.replica = replica, .yields = disk_ && disk_->tier().Open(*replica)};
+  return {.replica = replica};
 }
 
 // Its victims are not saved to a drive, where they would take others' room. Nor do their ages count, since

@@ -83,6 +83,7 @@ bool Quotas::CopiesMayAdd() const {
 }
 
 void Quotas::NoteHeartbeat(const wire::NodeHeartbeat& heartbeat, bool copies_wait) {
+  if (heartbeat.has_disks()) disk_reported_ = loop_.Now();
   const bool unsettled = copies_wait || heartbeat.held_shards() > 0 || !membership_.confirmed();
   const bool after_a_gap = loop_.Now() - kLease > std::exchange(last_heartbeat_, loop_.Now());
   if (heartbeat.has_disks() || after_a_gap || (unsettled && CopiesMayAdd())) disks_mattered_ = loop_.Now();
@@ -175,21 +176,10 @@ void Quotas::TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint
   const auto by_puts = static_cast<int64_t>(account.by_puts + use.growth());
   account.by_puts = std::min<uint64_t>(std::max<int64_t>(by_puts, 0),
                                        account.total - std::min(account.total, account.quota));
-  if (use.waived_bytes() > 0) OfferRoom(node, use, account);
+  if (use.waived_bytes() > 0) account.waiver_reported = disks_mattered_ = loop_.Now();
+  // Copies may then have taken the room that these puts would have had.
+  if (loop_.Now() < std::max(account.waiver_reported, disk_reported_) + kLease) account.by_puts = 0;
   Enforce(use.mark(), account);
-}
-
-// If the room turns out to have been taken, those replicas yield again.
-void Quotas::OfferRoom(const NodeInfo& node, const wire::QuotaUses::Use& use, Account& account) {
-  const Time now = disks_mattered_ = loop_.Now();
-  if (account.total + use.waived_bytes() > account.quota || now < account.room_offered + kPeriod ||
-      now < account.census_began + kHeartbeatInterval || !membership_.confirmed())
-    return;
-  account.room_offered = now;
-  wire::Message order;
-  order.mutable_trim()->set_mark(use.mark());
-  order.mutable_trim()->set_room(account.quota - account.total);
-  node.channel->Send(order);
 }
 
 void Quotas::EnforceAll() {

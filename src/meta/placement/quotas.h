@@ -5,8 +5,8 @@
 // namespace's name would have as a key. While the sum is too large, it has the node with the least recently
 // used replica evict. No put waits for any of this, and nothing is evicted for a quota that is not exceeded.
 //
-// Replicas that can cease to count without being lost *yield* first, on whichever node, unless puts have
-// caused the excess: see node/store_quota.cc.
+// Replicas that can cease to count without being lost *yield* first, on whichever node: see
+// node/store_quota.cc.
 //
 // Reports are of different moments, so their sum may count a replica on both the node that it left and the
 // one that took it. A sum that is too large therefore only begins a *census*: every holder is asked again,
@@ -61,7 +61,7 @@ class Quotas {
     std::set<NodeId> yielders;
     uint64_t total = 0;    // Of all holders' bytes.
     uint64_t by_puts = 0;  // The part of its excess that puts have caused.
-    Time room_offered = kLongAgo;
+    Time waiver_reported = kLongAgo;
     // Sums over the holders that are not awaited.
     uint64_t bytes = 0;
     uint64_t kept = 0;
@@ -81,7 +81,6 @@ class Quotas {
   void Enforce(uint64_t mark, Account& account);
   void Trim(uint64_t mark, Account& account);
   void Order(uint64_t mark, Account& account, NodeId node, uint64_t excess, bool to_yield);
-  void OfferRoom(const NodeInfo& node, const wire::QuotaUses::Use& use, Account& account);
   bool CopiesMayAdd() const;
   void BeginCensus(uint64_t mark, Account& account);
   void EnforceAll();
@@ -93,6 +92,7 @@ class Quotas {
   std::map<uint64_t, uint64_t> revisions_read_;  // By member.
   uint64_t last_census_ = 0;                     // Of any account.
   Time disks_mattered_ = loop_.Now();
+  Time disk_reported_ = kLongAgo;
   Time last_heartbeat_ = kLongAgo;
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
   Announcer announcer_;

@@ -43,7 +43,6 @@ void Trimmer::TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census
   if (census == 0) {
     watch->second.gone = trim.gone();
     watch->second.scope = {trim.only_yielding(), trim.for_puts()};
-    watch->second.room = trim.room();
   }
   Report(trim.mark());
 }
@@ -80,8 +79,7 @@ void Trimmer::Run() {
     auto& [mark, watch] = *found;
     std::optional<QuotaUse> held(std::in_place);
     if (caught_up) {
-      held = store_.EndWaivers(mark, watch.room) ? store_.Trim(mark, watch.gone, watch.step, watch.scope)
-                                                 : std::nullopt;
+      held = store_.SaveWaived(mark) ? store_.Trim(mark, watch.gone, watch.step, watch.scope) : std::nullopt;
     }
     if (!held) {
       due_.push_back(mark);

@@ -31,9 +31,8 @@ class Trimmer {
   struct Watch {
     uint64_t server = 0;
     uint64_t step = 0;
-    uint64_t gone = 0;  // These three are as in the order that is being carried out.
+    uint64_t gone = 0;  // These two are as in the order that is being carried out.
     TrimScope scope = {};
-    uint64_t room = 0;
     bool due = false;
   };
 

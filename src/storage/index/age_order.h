@@ -24,10 +24,10 @@ class AgeOrder {
   }
 
   // Null if the namespace has none, or its first few must all be passed over.
-  Replica* Oldest(uint64_t mark, absl::FunctionRef<bool(const Replica&)> pass_over,
-                  int most = kMaxPassedOver) const {
+  Replica* Oldest(uint64_t mark, absl::FunctionRef<bool(const Replica&)> pass_over) const {
     auto next = order_.lower_bound(Place{mark, Time::min(), Version()});
-    for (int left = most; left > 0 && next != order_.end() && next->second->mark() == mark; --left, ++next) {
+    for (int left = kMaxPassedOver; left > 0 && next != order_.end() && next->second->mark() == mark;
+         --left, ++next) {
       if (!pass_over(*next->second)) return next->second;
     }
     return nullptr;

@@ -463,32 +463,44 @@ TEST_P(QuotaWithDisks, APutAfterADrainEvictsNoMoreThanItAddsButALowerQuotaDoes) 
   for (int i = 32; i < 40; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
 }
 
+// Only the first node has a drive.
 TEST_P(QuotaWithDisks, CopiesThatFittedAQuotaAreEvictedForPutsLikeAnyOthers) {
   Begin({.nodes = 1, .replicas = 1, .drives = 1});
   LowerQuota(10 * kSize);
   for (int round = 0; round < 3; ++round) {
     AddNode(0);
     Drain(sim->nodes()[round]);
+    sim->Stop(sim->nodes()[round]);
+    sim->RunFor(12s);
     for (int i = 0; i < 12; ++i) EXPECT_CODE(Put(std::to_string(100 * round + i)), kOk);
     sim->RunFor(3s);
     EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
   }
 }
 
-TEST_P(QuotaWithDisks, ThoseThatDidNotFitCountAgainOnceThereIsRoom) {
+TEST_P(QuotaWithDisks, ShortLivedObjectsEvictNothingThatADrainHasBroughtFromADisk) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
-  Fill(30);
-  LowerQuota(kMemory);
-  Program& added = AddNode(0);
+  Fill(50);
+  LowerQuota(30 * kSize);
+  AddNode(0);
   Drain(sim->nodes()[0]);
-  sim->RunFor(3s);
-  for (const node::Holding& copy : added.node->store().List()) {
-    if (copy.charge != node::Charge::kWaived) Remove(KeyIn(kNamespace, copy.key).value_or(""));
+  for (int i = 0; i < 8; ++i, sim->RunFor(2s)) EXPECT_CODE(i % 2 == 0 ? Put("brief") : Remove("brief"), kOk);
+  ExpectNoMoreEvictions(30 * kSize);
+}
+
+TEST_P(QuotaWithDisks, NorAnythingForWhatReadsHave) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Fill(40);
+  LowerQuota(8 * kSize);
+  EXPECT_CODE(Remove("39"), kOk);
+  for (int round = 0; round < 4; ++round) {
+    for (int i = 0; i < 4; ++i, sim->RunFor(50ms)) EXPECT_CODE(Read(std::to_string(round)), kOk);
+    EXPECT_CODE(Put("brief"), kOk);
+    sim->RunFor(2s);
+    EXPECT_CODE(Remove("brief"), kOk);
   }
-  ExpectNoMoreEvictions(kMemory);
-  for (int i = 0; i < 20; ++i) EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
-  sim->RunFor(3s);
-  EXPECT_LE(BytesHeld(*sim), kMemory);
+  EXPECT_GT(sim->nodes()[0].node->stats().promotions, 0U);
+  ExpectNoMoreEvictions(8 * kSize);
 }
 
 // On odd seeds some are waived, so the copies that replace them must yield too.
