@@ -14,7 +14,7 @@
 
 ## Still open
 
-The wait stays if most nodes have restarted too, or one knows of a later revision. Nobody who is left can then say what the quota is. The story's odd seeds show that.
+The wait stays if most nodes have lost their memory too. Nobody who is left can then say what the quota is. The story's odd seeds show that.
 
 **The price.** A raise that only the dead server and silent nodes knew of is now undone after 11 s, and not after 10 minutes.
 
@@ -22,4 +22,25 @@ The wait stays if most nodes have restarted too, or one knows of a later revisio
 
 A model had one server sleep through a raise of a quota, and the nodes restart with kept memory. They vouched for the old quota, which evicted 365 of 400 objects. Kept memory has a run's start, but not the revision that it knew.
 A server that has slept now takes no node's word. Demanding a revision above 0 was not enough, and demanding an unbroken stream ends the rule, since nodes hang up after any wipe.
-By reading, a server that was cut off and not paused can still be misled. No story has either case, only the tester's script.
+By reading, a server that was cut off and not paused could still be misled.
+
+## The third fix
+
+A story showed that: the old quota came back, and evicted. It also showed a plainer way. If the dead server is started again, none is awaited any more, so the old quota returned after 11 s whatever the nodes knew.
+
+Nodes now keep the quotas themselves, also in kept memory. A confirmed server gives them to a node that reports an earlier revision. A server that is restoring asks for them if the node has a later one, and restoring ends only when nodes have been in touch for 4 s.
+
+| Option | Verdict |
+| --- | --- |
+| Keep only the revision in kept memory | It puts the loss off for 10 minutes, or until the dead server restarts |
+| Drop all restored quotas if a node knows of a later revision | Quotas that never changed would be lost, against the promise |
+| A node refuses a smaller quota that is no lowering | A restored ledger must have the backup's quotas |
+| **Nodes give the quotas back** | Only those that they learned after the server last read the ledger. Earlier ones were undone by a restore |
+
+**The tests.** `AnOutdatedQuotaDoesNotReturnThoughOnlyTheNodesKnowBetter` failed on all eight seeds before. `NorDoTheNodesBringBackAQuotaThatARestoreHasUndone` guards the other side.
+
+**The cost.** Each change of a quota sends every node the whole list, at most once from each server. Nodes learn the names of all namespaces that have one.
+
+## What no fix can reach
+
+If every process that knew of the change is gone, nothing tells the pool from one in which there was no change, and there the quota must be enforced. `ButOneStillReturnsIfAllThatKnewBetterAreGone` shows it.

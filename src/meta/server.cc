@@ -513,7 +513,7 @@ void Server::SendHeartbeat(uint64_t peer) {
     // one.
     if (node->heartbeat.pool_id() != 0 || now >= membership_->listening_since() + kGatherNodesFor)
       shards_->FillHeartbeat(*node, reply);
-    quotas_->FillHeartbeat(reply);
+    quotas_->FillHeartbeat(*node, reply);
   }
   to.channel->Send(heartbeat_);
   reply.clear_unreachable();
@@ -523,6 +523,8 @@ void Server::SendHeartbeat(uint64_t peer) {
   reply.clear_leased();
   reply.clear_extended();
   reply.clear_quotas();
+  reply.clear_all_quotas();
+  reply.clear_wants_quotas();
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {

@@ -86,7 +86,9 @@ bool Node::SayRestarting() {
 Result<KeptMemory> Node::Save() {
   if (store_.disk() != nullptr) store_.disk()->tier().Stop();
   workers_.clear();  // Their connections may have taken the last descriptors.
-  return SaveMemory(store_, *arena_, address_, owner_links_->Save());
+  kept::Control control = owner_links_->Save();
+  owner_links_->trimmer().known_quotas().Save(control);
+  return SaveMemory(store_, *arena_, address_, std::move(control));
 }
 
 void Node::Join(KeptMemory memory) {
@@ -104,6 +106,7 @@ void Node::Join(KeptMemory memory) {
   owner_links_->RecoverDisks();
   first_loop_.Post([this, restored = std::move(restored)] {
     if (restored) owner_links_->Resume(restored->control, restored->damaged > 0);
+    if (restored) owner_links_->trimmer().known_quotas().Resume(restored->control);
     owner_links_->Start();
   });
 }

@@ -386,6 +386,18 @@ BUGS = [
         "replica.charge != Charge::kWaived",
     ),
     Bug(
+        "a lost object: an outdated quota returns though the nodes know better",
+        "src/meta/ownership/membership.cc",
+        "if (KnowsLaterQuotas(node, next)) RestoreQuotas",
+        "if (false) RestoreQuotas",
+    ),
+    Bug(
+        "a lost object: a restart forgets the quotas",
+        "src/node/node.cc",
+        "owner_links_->trimmer().known_quotas().Save(control);",
+        "",
+    ),
+    Bug(
         "a lost object: what has expired keeps its room",
         "src/node/store_expiry.cc",
         "if (next <= now) hooks_",

@@ -7,6 +7,7 @@
 #include "meta/log/ledger_keys.h"
 #include "meta/ownership/first_release.h"
 #include "meta/ownership/founding.h"
+#include "wire/fields.h"
 
 namespace rangewell::meta {
 namespace {
@@ -251,9 +252,31 @@ bool Membership::MaySettle(const wire::PoolMap& next) const {
           !AwaitsLedgerOfDisks() && std::ranges::none_of(next.members(), &wire::Member::disputes));
 }
 
+// Those that it knew before this server last read the ledger were undone by a restore.
+bool Membership::KnowsLaterQuotas(const NodeInfo& node, const wire::PoolMap& restored) const {
+  return restored.restored_from() != 0 && node.heartbeat.quotas_revision() >= restored.restored_from() &&
+         quotas_known_at_ != kLongAgo &&
+         node.heartbeat.quotas_age_us() < wire::ToMicros(node.heartbeat_at + kCallTimeout - quotas_known_at_);
+}
+
+void Membership::RestoreAfterAWipe(wire::PoolMap& next) {
+  if (LacksSettingsOf(next, last_with_settings_)) RestoreSettings(next, last_with_settings_);
+  restoring_since_ = next.restored_from() != 0 ? std::min(restoring_since_, loop_.Now()) : kNever;
+  if (restoring_since_ == kNever) return;
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (KnowsLaterQuotas(node, next)) RestoreQuotas(next, node.heartbeat.all_quotas());
+  }
+  // Puts wait that long after a wipe anyway.
+  if (loop_.Now() - kLeaseWait < restoring_since_ || loop_.Now() - kGatherNodesFor < welcome_since_) return;
+  const auto awaited = [&](const NodeInfo& node) { return node.up() && KnowsLaterQuotas(node, next); };
+  // A server that is not back yet is among the departed.
+  if (next.departed().empty() ? std::ranges::none_of(roster_.nodes(), awaited) : NodesVouchForQuotas(next))
+    EndRestoring(next);
+}
+
 // A server that is gone told its nodes of any later revision. One that has started since cannot have heard.
 bool Membership::NodesVouchForQuotas(const wire::PoolMap& restored) const {
-  // Nodes may have restarted unseen, with kept memory, which has their start but no revision.
+  // Nodes may have restarted unseen, with memory that an older release kept, which has no quotas.
   if (woke_at_ > quotas_known_at_) return false;
   size_t running_then = 0;
   size_t witnesses = 0;
@@ -469,11 +492,7 @@ void Membership::Amend(const StoredMap& stored) {
   wire::PoolMap next = map_;
   ledger::Transaction transaction{.urgent = true};
   for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
-  if (LacksSettingsOf(next, last_with_settings_)) RestoreSettings(next, last_with_settings_);
-  restoring_since_ = next.restored_from() != 0 ? std::min(restoring_since_, loop_.Now()) : kNever;
-  // Puts wait that long after a wipe anyway. A server that is not back yet is among the departed.
-  if (loop_.Now() - kLeaseWait >= restoring_since_ && (next.departed().empty() || NodesVouchForQuotas(next)))
-    EndRestoring(next);
+  RestoreAfterAWipe(next);
   if (!next.settled() && MaySettle(next)) {
     next.set_settled(true);
     next.clear_settings_lost();  // It is a new pool, after all.

@@ -73,6 +73,8 @@ class Membership {
 
   // Tries to write it into the map, until the revision that it follows has passed or another is proposed.
   void ProposeQuota(const wire::QuotaCall& call);
+  // Than those that are being restored, after a wipe.
+  bool KnowsLaterQuotas(const NodeInfo& node, const wire::PoolMap& restored) const;
   // Reads the map, unless it has that revision of the quotas, and says whether it has it then.
   void ReadQuotas(uint64_t revision, const std::function<void(bool)>& done);
 
@@ -152,6 +154,7 @@ class Membership {
   bool AwaitsLedgerOfDisks() const;
   std::optional<Identity> WipedPool() const;
   bool NodesVouchForQuotas(const wire::PoolMap& restored) const;
+  void RestoreAfterAWipe(wire::PoolMap& next);
   bool MaySettle(const wire::PoolMap& next) const;
   void DistrustLedger();
   void Adopt(wire::PoolMap map);

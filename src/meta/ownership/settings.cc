@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "base/values.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::meta {
@@ -50,6 +51,19 @@ uint64_t QuotaOf(const wire::PoolMap& map, std::string_view name_space) {
   const auto& quotas = map.settings().quotas();
   const auto found = std::ranges::lower_bound(quotas, name_space, {}, &Settings::Quota::name_space);
   return found != quotas.end() && found->name_space() == name_space ? found->bytes() : 0;
+}
+
+void CopyQuotas(const Settings& from, Settings& to) {
+  to.set_quotas_revision(from.quotas_revision());
+  to.clear_quotas();
+  for (const Settings::Quota& quota : from.quotas()) {
+    const bool in_order = to.quotas().empty() || to.quotas().rbegin()->name_space() < quota.name_space();
+    if (!in_order || !CheckQuota(quota.name_space(), quota.bytes()).ok()) continue;
+    Settings::Quota& copy = *to.add_quotas();
+    copy.set_name_space(quota.name_space());
+    copy.set_bytes(quota.bytes());
+    copy.set_lowered(quota.lowered());
+  }
 }
 
 bool QuotasAreInDoubt(const wire::PoolMap& map) { return map.restored_from() != 0 || map.settings_lost(); }
@@ -104,6 +118,13 @@ void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known) {
     for (const auto& quota : since.settings().quotas()) SetQuota(map, quota.name_space(), quota.bytes());
   }
   for (const wire::Member& member : since.members()) TakeDepartedPlace(map, member);
+}
+
+void RestoreQuotas(wire::PoolMap& map, const Settings& quotas) {
+  if (map.restored_from() == 0 || quotas.quotas_revision() < map.restored_from()) return;
+  wire::PoolMap known = map;
+  CopyQuotas(quotas, *known.mutable_settings());
+  RestoreSettings(map, known);
 }
 
 void EndRestoring(wire::PoolMap& map) {

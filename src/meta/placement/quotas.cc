@@ -106,12 +106,15 @@ bool Quotas::FollowMap() {
   return changed || !before.empty();
 }
 
-void Quotas::FillHeartbeat(wire::MetaHeartbeat& heartbeat) const {
+void Quotas::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {
   const wire::PoolMap& map = membership_.map();
   heartbeat.set_pool_has_disks(CopiesMayAdd());
   heartbeat.set_quotas_revision(map.settings().quotas_revision());
-  heartbeat.set_quotas_in_doubt(QuotasAreInDoubt(map));
+  heartbeat.set_wants_quotas(membership_.KnowsLaterQuotas(node, map));
   if (!membership_.confirmed()) return;
+  if (!QuotasAreInDoubt(map) && node.heartbeat.has_quotas_revision() &&
+      node.heartbeat.quotas_revision() < map.settings().quotas_revision())
+    CopyQuotas(map.settings(), *heartbeat.mutable_all_quotas());
   for (const auto& [mark, account] : accounts_) {
     wire::MetaHeartbeat::QuotaWatch& watch = *heartbeat.add_quotas();
     watch.set_mark(mark);

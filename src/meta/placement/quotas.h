@@ -34,7 +34,7 @@ class Quotas {
 
   // Says whether the nodes should be told.
   bool FollowMap();
-  void FillHeartbeat(wire::MetaHeartbeat& heartbeat) const;
+  void FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const;
   // `census` is the latest that the node had been asked for.
   void TakeUse(const NodeInfo& node, const wire::QuotaUses::Use& use, uint64_t census);
   void StopCounting(NodeId node);  // It is down, or has begun to drain.

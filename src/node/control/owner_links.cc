@@ -291,7 +291,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_awaits_drive(disk_labels_ && disk_labels_->AwaitsDrive());
   CountUnreadDrives(store_, config_.missing_drives, heartbeat);
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
-  heartbeat.set_quotas_revision(trimmer_.revision_witnessed());
+  trimmer_.known_quotas().Fill(heartbeat, link.answered && link.heartbeat.wants_quotas(), loop_.Now());
   heartbeat.set_choosing(choosing_);
   heartbeat.set_stance_to(link.told.first);
   heartbeat.set_stance(link.told.second);

@@ -17,8 +17,7 @@ void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbea
   if (heartbeat.pool_has_disks()) heard_of_disks_ = loop_.Now();
   store_.NoteDisksInPool(loop_.Now() < heard_of_disks_ + kBelieveInDisksFor);
   store_.NoteQuotasRevision(heartbeat.quotas_revision());
-  if (!heartbeat.quotas_in_doubt())
-    revision_witnessed_ = std::max(revision_witnessed_, heartbeat.quotas_revision());
+  known_quotas_.Take(heartbeat.all_quotas(), loop_.Now());
   // They come in the order of their marks.
   std::erase_if(watches_, [&](const auto& watch) {
     const bool lifted =

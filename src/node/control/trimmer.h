@@ -6,6 +6,7 @@
 #include <map>
 
 #include "io/loop.h"
+#include "node/control/known_quotas.h"
 #include "node/store.h"
 #include "wire/messages.pb.h"
 
@@ -23,9 +24,9 @@ class Trimmer {
   void TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census);  // 0 if it begins none.
   void StreamClosed(uint64_t server) { censuses_.erase(server); }
   void DrainEnded() { drain_ended_ = loop_.Now(); }
-  void Report(uint64_t mark);                                          // Soon.
-  void NoteSync(Time oldest);                                          // As ShardTable::OldestSync gives it.
-  uint64_t revision_witnessed() const { return revision_witnessed_; }  // As in wire::NodeHeartbeat.
+  void Report(uint64_t mark);  // Soon.
+  void NoteSync(Time oldest);  // As ShardTable::OldestSync gives it.
+  KnownQuotas& known_quotas() { return known_quotas_; }
 
  private:
   struct Watch {
@@ -45,7 +46,7 @@ class Trimmer {
   std::map<uint64_t, Watch> watches_;
   std::deque<uint64_t> due_;
   std::map<uint64_t, uint64_t> censuses_;  // Each server's latest, which reports to it repeat as their id.
-  uint64_t revision_witnessed_ = 0;
+  KnownQuotas known_quotas_;
   Time heard_of_disks_ = kLongAgo;
   Time drain_ended_ = kLongAgo;
   Time oldest_sync_ = kLongAgo;

@@ -164,6 +164,60 @@ TEST_P(Story, AQuotaKeepsTheNewestObjectsThroughFaults) {
   flood();
 }
 
+// The nodes restart with their memory. On even seeds the dead server is started again, and knows nothing.
+TEST_P(Story, AnOutdatedQuotaDoesNotReturnThoughOnlyTheNodesKnowBetter) {
+  Begin();
+  Program &stale = sim->metas()[0], &informed = sim->metas()[1];
+  ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
+  sim->RunFor(2s);
+  Cut(stale.id());
+  sim->RunFor(5s);
+  const std::optional<uint64_t> quota = GetParam() <= 4 ? std::optional(20 * kSize) : std::nullopt;
+  ASSERT_TRUE(SetQuota(*sim, 0, quota).ok());
+  for (int i = 0; i < 5; ++i) EXPECT_CODE(Put(std::to_string(i)), kOk);
+  for (Program& node : sim->nodes()) sim->StopToRestart(node);
+  sim->Kill(informed);
+  sim->ReplaceLedger({});
+  Heal();
+  if (GetParam() % 2 == 0) sim->Start(informed);
+  sim->RunFor(GetParam() == 4 ? 30s : 2s);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->RunFor(40s);
+  EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), quota.value_or(0));
+  EXPECT_EQ(sim->Map().restored_from(), 0U);
+  EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
+}
+
+// A known issue.
+TEST_P(Story, ButOneStillReturnsIfAllThatKnewBetterAreGone) {
+  Begin();
+  ASSERT_TRUE(SetQuota(*sim, 0, 20 * kSize).ok());
+  sim->RunFor(2s);
+  Cut(sim->metas()[0].id());
+  sim->RunFor(5s);
+  ASSERT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
+  sim->ReplaceLedger({});
+  Restart(sim->metas()[1]);
+  for (Program& node : sim->nodes()) Restart(node);
+  Heal();
+  sim->RunFor(40s);
+  EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), 20 * kSize);
+}
+
+TEST_P(Story, NorDoTheNodesBringBackAQuotaThatARestoreHasUndone) {
+  Begin();
+  ASSERT_TRUE(SetQuota(*sim, 0, 20 * kSize).ok());
+  const LedgerService::Contents backup = sim->ledger().contents();
+  ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
+  sim->RunFor(2s);
+  sim->ReplaceLedger(backup);
+  sim->RunFor(30s);
+  sim->ReplaceLedger({});
+  sim->RunFor(30s);
+  EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), 20 * kSize);
+  EXPECT_EQ(sim->Map().restored_from(), 0U);
+}
+
 TEST_P(Story, EveryServerKnowsAQuotaByTheTimeThatItIsAcknowledged) {
   Begin({.metas = 3});
   for (uint64_t quota = 12 * kSize; quota > 0; quota -= kSize) {
