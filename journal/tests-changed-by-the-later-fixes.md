@@ -92,3 +92,16 @@ A fixer, a model, tried them. [The runs](seeds.md#lost-ledgers) from then on had
 | `MissedChanges` | Unchanged. By reading, it is narrower than promise 10. But **no check follows a replica on a disk until its node has judged it,** so only stories notice a disk that is emptied without need |
 | `OwnerMayCountOn` | Without it, 1 of 3,600 seeds fails (10401661). It stays, for [the reasons given](bugs/needless-repairs.md#still-open), with its story and known issue |
 | `kQuickCommits` | At 0, 7 of 900 seeds fail. With the owner confirming every commit, none of those 900 does. That was not kept: it costs each put a round trip and two messages for each replica, and no caller can tell the difference, since a holder can as well die just after confirming. It now has a story and a known issue |
+
+## What became of the benchmarks' and the documents'
+
+The lead developer, a model, tried them. Each of the three has a test in `tests/bench/judge_test.cc` that failed before.
+
+| What | Outcome |
+| --- | --- |
+| Any sickness excuses a repair | Removed |
+| A later read is put down to a relay | Only if a sample within a lease shows a relay, or there is no sample. Which object was relayed is still not known |
+| The eviction of any version that appeared during a put | Not if another acknowledged put must have made that version. A client is not told its put's version, so the rest stays |
+| A clear's count | It is a known issue, with a story |
+| "None of this needs an operator" | The promise stands, and says where the product falls short |
+| The status page without a secret | Unchanged. Hiding hot objects would take away what `217af9ec` documents in `operations.md`, so that promise of `SECURITY.md` is narrower than it was |

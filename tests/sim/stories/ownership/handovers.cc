@@ -40,10 +40,16 @@ TEST_P(Story, NorDoesItWaitForNodesToFindItLongAfterAWipe) {
   Put("old");
   sim->ReplaceLedger({});
   sim->RunFor(60s);
+  int tried = 0;
   for (Program& meta : sim->metas()) {
     sim->Leave(meta);
     Until([&] { return !meta.running(); });
-    EXPECT_LT(LongestPutDuring(*sim, 800ms, [&] { sim->Start(meta); }), 1s);
+    sim->Start(meta);
+    std::string key;
+    Until([&] { return sim->OwnerOf(key = std::to_string(++tried)) == &meta; });
+    const Call& put = Put(key);
+    EXPECT_LT(put.end - put.start, 1s) << put.ToString();
+    sim->RunFor(1s);
   }
 }
 
