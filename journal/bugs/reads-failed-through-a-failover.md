@@ -35,6 +35,9 @@ The question is the clients' `Lookup`, which a node of `217af9ec` ignores.
 | Ask the nodes about every key that a mirror lacks | Rejected on paper: every ordinary failover would then broadcast its misses. A mirror from the last 3 s is believed |
 | An index of keys in each node | Not built: it costs memory for every replica. The node passes over the shard |
 
-**Tests.** The four stories `ALookupSucceeds...`. `EveryReadSucceeds` no longer keeps its troubles 3 s apart.
+**Tests.** The stories `ALookupSucceeds...`. `EveryReadSucceeds` no longer keeps its troubles 3 s apart.
 
 **The cost, and the limits.** At most 2,000 messages a second from a server, and about 800,000 replicas looked at a second by a node, for each server that asks. Neither was measured. Lookups beyond that pace still wait for the takeover, as do those of a node whose lease has ended, and `fail_fast` does not wait for the nodes' answer.
+
+**What a tester of the fix found.** A model killed all of five meta servers, and started one. About 100 reads still failed in the first 2 s, since a client asked only a key's first three servers. It now asks any other in place of a silent third, and that script then had no failure.
+The story is `ALookupSucceedsThroughAnyServerThatIsLeft`.

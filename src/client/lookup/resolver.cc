@@ -2,6 +2,7 @@
 
 #include "client/lookup/late_news.h"
 #include "wire/fields.h"
+#include "wire/pool_map.h"
 
 namespace rangewell::client {
 namespace {
@@ -14,6 +15,24 @@ constexpr Duration kAskAroundEvery = 125ms;
 constexpr Duration kSpreadTimeout = 500ms;
 // Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
 constexpr Duration kWaitOutUnavailableFor = 100ms;
+
+bool IsSilent(const wire::Caller* server, Time now) {
+  return server == nullptr || server->silent_since() <= now - kAskAroundEvery / 2;
+}
+
+// The former standby may have an index, but any server can ask the nodes.
+wire::Caller* ThirdServer(Router& router, const Router::Route& route, io::Loop& loop) {
+  if (route.former_standby == nullptr || !IsSilent(route.former_standby, loop.Now()))
+    return route.former_standby;
+  std::vector<wire::Caller*> silent = {route.former_standby};
+  for (const wire::Member& member : router.map().members()) {
+    wire::Caller* other = &router.CallerFor(member.address());
+    if (other == route.owner || other == route.standby || other == route.former_standby) continue;
+    if (!IsSilent(other, loop.Now())) return other;
+    silent.push_back(other);
+  }
+  return silent.size() == 1 ? silent[0] : silent[loop.Random() % silent.size()];
+}
 
 }  // namespace
 
@@ -90,7 +109,7 @@ void Resolver::StartRound(Entry& entry) {
   auto [owner, standby, former_standby] = router_.RouteFor(key);
   search.owner = owner;
   search.standby = standby;
-  search.former_standby = former_standby;
+  search.former_standby = ThirdServer(router_, {owner, standby, former_standby}, loop_);
   if (owner == nullptr) {
     router_.Refresh();
     return RetryLater(entry, "no meta server owns its shard yet");
@@ -124,11 +143,9 @@ void Resolver::Hedge(Entry& entry, bool alone) {
 // their answer for the next time. Such lookups do not prolong the round.
 void Resolver::AskAround(Entry& entry) {
   const Time now = loop_.Now();
-  const auto silent = [&](const wire::Caller* server) {
-    return server == nullptr || server->silent_since() <= now - kAskAroundEvery / 2;
-  };
+  const auto silent = [&](const wire::Caller* server) { return IsSilent(server, now); };
   const Router::Route route = router_.RouteFor(entry.first);
-  wire::Caller* other = silent(route.standby) ? route.former_standby : route.standby;
+  wire::Caller* other = silent(route.standby) ? ThirdServer(router_, route, loop_) : route.standby;
   if (other != nullptr && silent(entry.second.owner)) {
     Ask(entry, *other, /*awaited=*/false);
   } else if (route.standby != nullptr && silent(route.standby) && !silent(entry.second.owner)) {

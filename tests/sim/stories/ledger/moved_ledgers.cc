@@ -176,6 +176,20 @@ TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
   sim->Kill(fresh);
 }
 
+// A known issue: the nodes should stay, and the put succeed.
+TEST_P(MovedLedger, AShortPauseStillSendsTheNodesToAServerOnTheOldFile) {
+  Begin();
+  LedgerService& old = Move();
+  StartOn(0, nullptr);
+  ASSERT_TRUE(Put("k").yes);
+  StartOn(1, &old);
+  sim->RunFor(15s);
+  sim->Pause(sim->metas()[0]);
+  sim->RunFor(5s);
+  sim->Resume(sim->metas()[0]);
+  EXPECT_FALSE(sim->Await(sim->Put(0, "new", kSize, 6s)).ok());
+}
+
 // The versions of the two files' maps say nothing about each other.
 TEST_P(MovedLedger, AClientFollowsAMoveThoughTheOldFilesMapHasGotFurther) {
   Begin();

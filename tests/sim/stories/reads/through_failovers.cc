@@ -203,6 +203,15 @@ TEST_P(Story, ALookupSucceedsJustAfterEveryServerHasRestarted) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, ALookupSucceedsThroughAnyServerThatIsLeft) {
+  Begin({.metas = 5, .shards = 16});
+  for (int i = 0; i < 16; ++i) Put(std::to_string(i));
+  for (int i = 0; i < 16; ++i) Read("absent" + std::to_string(i), 1);
+  for (int i = 1; i < 5; ++i) sim->Kill(sim->metas()[i]);
+  if (GetParam() % 2 == 0) Restart(sim->metas()[0]);
+  for (int i = 0; i < 16; ++i) EXPECT_CODE(Read(std::to_string(i), 1), kOk);
+}
+
 TEST_P(Story, AReadWaitsForItsOnlyHolderThoughTheNewsOfTheRestartIsLate) {
   Begin({.shards = 1});
   Put("k", /*replicas=*/1);
