@@ -113,4 +113,5 @@ So one client was put on one core with 60 busy threads, and given about 3,000 ca
 **What the timer waits for.** In one run with two threads, it ended a turn over 35 ms late 7 times. In 6 of those the kernel had kept it waiting for a processor for all of that time, up to 67 ms. It had run for at most 0.15 ms since its last turn, slept on no lock, and met no page fault.
 So it had no work to be spared, and it already has the shortest time slice. The benchmark's sleeper was at most 10 ms late, but it is one thread against 60 such timers, and wakes every 2 ms.
 
-**Not tried.** Both that sleeper and the thread with the refusals wake often, and were more punctual. A timer that also wakes every 2 ms as a deadline nears might be too.
+**Waking more often.** Both that sleeper and the thread with the refusals wake often, and were more punctual. So the timer was made to wake every 2 ms in the last 60 ms before a deadline.
+Beside the 60 busy threads, with no refusals, it was then at most 6 and 7 ms late, against 10 and 14. But one run of `starved` had 238 late calls with it, and served next to nothing, against 1 without. It was not kept.
