@@ -12,3 +12,4 @@ Each replica that is published also sends the news of two, so the backlog shrink
 **An option that was dropped.** Eviction could take what has expired first. But a quota, a repair's room and a drive would each have needed the same rule, and an order of expiries by namespace and tier.
 
 **The test.** `WhatHasExpiredTakesNoRoomAndItsNewsKeepsUpWithPuts`.
+The tester's script loses nothing in 600,000 puts. `ManyAtOnceAreFreedAndAreReportedAtTheOwnersPace` replaces a story which demanded that the memory too be freed at the owner's pace.

@@ -25,6 +25,8 @@ The tester's node of 2 GiB peaked at 2,003 MiB, from 1,979. Its limit is 2,278.
 The successor peaks at about 735 MiB while it reads the index, if the old slabs and the index are counted. Those stay charged to the old process's control group, so this matters only for a limit that covers both.
 It also stayed about 440 bytes an object above its predecessor, which by extrapolation is just about the limit on the tester's node. Trimming the heap after the start gained nothing, so the new records probably lie in the holes of the temporary ones.
 
-**The fix.** The index is in the order of addresses, and replicas are adopted in the order of use. The successor now reads it twice: first for that order, and then in it. Each temporary record is freed as it is adopted, so they go from one end of the heap, which is then trimmed.
+**The fix.** The successor reads the index twice. The first pass keeps only what placing needs, in one array. The second makes each object as it is adopted.
+
+**A wrong first try.** It made the temporary records in the order of their adoption, and freed each at once, so that they would go from one end of the heap. That still left 404 bytes for each object, probably since the allocator fills the newest hole first.
 
 **The test.** `test_a_successor_takes_no_more_heap`.
