@@ -27,6 +27,9 @@ Only the chosen one was built.
 | Repair the logs as well, so that later changes leave tombstones for what is held | Changes would wait 11 s, and write to the ledger until `forget absent`, even where nothing is held. No evidence can release these replicas anyway |
 | No new pool while any node lacks any drive | One bad SSD would stop a fresh install |
 
+A wrong guess: that a label's allegiance names its pool's servers. It forgets each that stops, so after an orderly shutdown a tester, which was a model, still read 4 and 7 dead versions.
+The node's `--pool` now counts too. `NorIfTheServerThatStandsInWasTheFirstToStop` failed on all four seeds before.
+
 ## What it costs
 
 Nothing on the paths of reads and puts. A note is a byte for each shard, and some addresses. A new pool with a missing drive serves after 30 s, not 13.
@@ -41,4 +44,4 @@ In each case the first ledger gets the same inputs in both runs.
 | A pool is switched off and on. A disk must be served | Meanwhile nodes without a disk of that pool served on an empty ledger, and removed a key. They have restarted since | Serves: `ADiskWhoseNodeDidNotRunMeanwhileStillUndoesAChange`, and `ADiskThatItsNodeLeftOutMeanwhileStillUndoesAChange` for a node that ran without `--disk` |
 | The same, and one node is dead for good | That node has the note, and starts a minute after the others | Serves. The note then holds only what has no lease |
 
-A note reaches a drive with the next label, so a power cut in those 1 to 5 s loses it. A meta server of `217af9ec` ignores the report.
+A note reaches a drive with the next label, so a power cut in those 1 to 5 s loses it. A meta server of `217af9ec` ignores the report, and that release's labels lack the `--pool`.

@@ -29,7 +29,8 @@ Requiring the same server addresses or ledger name was weighed. That would cost 
 ## Silence is no proof
 
 If those servers were only stopped or cut off, the node still called itself an orphan. It now does so only to a server with some tie to them: one of that pool's members has a former server's address, or the node's `--pool` still has a name from before.
-To any other it is a stranger, so a new pool can begin without it. It keeps its objects and says what to do. If it has none, it joins after 10 s.
+To any other it is a stranger, so a new pool can begin without it. It keeps its objects and says what to do.
+At first a node with no objects joined after 10 s. A tester, which was a model, showed that this lost a witness, so that the others held all 60 objects once the operator had tied them. Such a node now goes only to a pool that serves. So if every node was moved like this, they need SIGINT or `init`.
 
 This has the cost that was avoided above, but nothing is destroyed. If all meta servers are replaced at new addresses as the ledger is lost, the operator says that it is the same pool by leaving a former address in `--pool`.
 A tie by the ledger's name was rejected, since two pools from one recipe have the same.

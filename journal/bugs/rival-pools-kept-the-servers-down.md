@@ -1,6 +1,6 @@
 # Nodes of another pool kept the servers down, though a running process knew better
 
-**Who found it.** The first case was a known issue. A model found the other two with the simulator's wipes and restores, in its seeds 50000318 and 50000459 at the time.
+**Who found it.** The first case was a known issue. A model found the other two with the simulator's wipes and restores, in its seeds 50000318 and 50000459 at the time. Runs that ended with the pool down fell from 7 in about 2,700 to 1 in 3,200.
 
 | How it showed | The cause | The fix | The story, which failed on all four seeds before |
 | --- | --- | --- | --- |
@@ -9,4 +9,5 @@
 | A backup from before `init --replace` was restored, and the pool stayed down | Only a node that had been in both pools could say which was later, and all had restarted | A server that saw the replacement says so too | `AServerThatSawAPoolReplacedFoundsTheLaterOneAgainOverItsBackup` |
 
 **Still open.** If every server has restarted before the late nodes come, two runs look alike. In one, the ledger has a pool that began after theirs, and should serve. In the other, it has the backup of a pool that theirs replaced, and must not. The servers serve nothing.
+The one run that is left restores backups of two provisional pools in turn, and the nodes refuse the last for good. They have probably seen it alive beside their own. That was not confirmed.
 And the late nodes [stay out](../empty-ledgers.md#what-is-left) in any case.

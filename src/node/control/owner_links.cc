@@ -601,7 +601,6 @@ void OwnerLinks::DropEverything() {
 void OwnerLinks::MoveIfOnlyStrangersAnswer() {
   const auto is_stranger = [&](const std::string& address) {
     const Link& link = links_.at(address);
-    if (link.channel && WasMovedTo(link) && IsEmpty()) return true;
     return link.channel && link.told.second == wire::NodeHeartbeat::REFUSES &&
            (IsOrdered(link.heartbeat) || (link.heartbeat.nodes_served() > 0 && IsEmpty()));
   };

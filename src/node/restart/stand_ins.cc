@@ -11,11 +11,17 @@ constexpr size_t kMaxNotes = 8;
 
 bool HasChanged(const kept::Shard& shard) { return shard.mark().floor().epoch() > 0; }
 
-bool StandsIn(const kept::Allegiance& pool, const kept::StandIn& note) {
-  return !wire::IsOrdered(pool) &&
-         std::ranges::any_of(pool.ledgers(), [&](const kept::Allegiance::Ledger& ledger) {
-           return std::ranges::count(note.servers(), ledger.server()) > 0;
-         });
+// With its --pool, since the allegiance forgets a server that has stopped.
+std::vector<std::string> ServersOf(const kept::Control& node) {
+  std::vector<std::string> servers(node.metas().begin(), node.metas().end());
+  for (const kept::Allegiance::Ledger& ledger : node.allegiance().ledgers())
+    servers.push_back(ledger.server());
+  return servers;
+}
+
+bool StandsIn(const kept::Control& now, const kept::StandIn& note) {
+  return !wire::IsOrdered(now.allegiance()) &&
+         std::ranges::find_first_of(note.servers(), ServersOf(now)) != note.servers().end();
 }
 
 }  // namespace
@@ -39,8 +45,8 @@ kept::StandIn& StandIns::NoteOn(uint64_t pool_id, int shards) {
 
 kept::StandIn& StandIns::NoteServersOf(const kept::Control& label) {
   kept::StandIn& own = NoteOn(label.allegiance().pool_id(), label.shards_size());
-  for (const kept::Allegiance::Ledger& ledger : label.allegiance().ledgers()) {
-    if (std::ranges::count(own.servers(), ledger.server()) == 0) own.add_servers(ledger.server());
+  for (const std::string& server : ServersOf(label)) {
+    if (std::ranges::count(own.servers(), server) == 0) own.add_servers(server);
   }
   return own;
 }
@@ -64,7 +70,7 @@ void StandIns::Note(kept::Control& now) {
   NoteServersOf(now);
   for (kept::StandIn& note : notes_) {
     if (note.pool_id() == now.allegiance().pool_id()) continue;
-    if (StandsIn(now.allegiance(), note)) {
+    if (StandsIn(now, note)) {
       for (int i = 0; i < note.changed_size(); ++i)
         note.set_changed(i, note.changed(i) || HasChangedShard(now, i, note.changed_size()));
     }

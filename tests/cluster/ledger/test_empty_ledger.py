@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import rangewell
 from cluster.workload import assert_readable, fill
 from local_pool import TRANSIENT, LocalPool, eventually, free_address
 
@@ -32,14 +33,16 @@ def await_words(cluster: LocalPool, name: str, words: str) -> None:
 
 
 def move_to_a_new_server(cluster: LocalPool, ledger: Path) -> str:
-    """The node keeps its memory. Gives the address of the former server, which is stopped."""
-    cluster.terminate(NODE)
+    """The nodes keep their memory. Gives the address of the former server, which is stopped."""
+    nodes = cluster.names("node")
     cluster.kill(META)
+    cluster.terminate(*nodes)
     former, cluster.address = cluster.address, free_address()
     set_flag(cluster, META, "--listen", cluster.address)
     set_flag(cluster, META, "--ledger", f"sqlite:{ledger}")
-    set_flag(cluster, NODE, "--pool", cluster.address)
-    cluster.restart(META, NODE)
+    for name in nodes:
+        set_flag(cluster, name, "--pool", cluster.address)
+    cluster.restart(META, *nodes)
     return former
 
 
@@ -71,15 +74,20 @@ def test_but_it_does_if_the_node_is_given_the_former_servers_too(
     assert_readable(cluster, objects)
 
 
-def test_a_node_that_has_kept_no_object_begins_a_new_pool_there(
-    start_pool: StartPool, tmp_path: Path
-) -> None:
-    cluster = start_pool(**ONE_OF_EACH)
-    own_id = id_once_serving(cluster)
-    with cluster.connect() as pool:
-        eventually(lambda: [pool.remove("new")], despite=TRANSIENT)
-    move_to_a_new_server(cluster, tmp_path / "empty.db")
-    assert id_once_serving(cluster) != own_id
+def test_an_empty_node_remains_a_witness_meanwhile(start_pool: StartPool, tmp_path: Path) -> None:
+    cluster, witness = start_pool(**ONE_OF_EACH), "node:1"
+    objects = fill(cluster)
+    cluster.add_node(witness)
+    cluster.await_page(witness, "/readyz")
+    former = move_to_a_new_server(cluster, tmp_path / "empty.db")
+    await_words(cluster, witness, "stays out")
+    time.sleep(13)  # Longer than it would wait among the servers of a pool that `init` made.
+    cluster.terminate(NODE, witness)
+    for name in (NODE, witness):
+        set_flag(cluster, name, "--pool", f"{cluster.address},{former}")
+    cluster.restart(NODE, witness)
+    id_once_serving(cluster)
+    eventually(lambda: [assert_readable(cluster, objects)], despite=(rangewell.Miss,))
 
 
 def test_no_pool_begins_while_the_ledger_and_every_drive_may_be_unmounted(

@@ -13,7 +13,13 @@ class StandIn : public Story {
 
   // Leaves objects of both shards on the only disk of the only node.
   void BeginWithADisk() {
-    Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = kShards, .node_memory = 2 << 20, .drives = 1});
+    Begin({.nodes = 1,
+           .metas = 1,
+           .spare_metas = 1,
+           .replicas = 1,
+           .shards = kShards,
+           .node_memory = 2 << 20,
+           .drives = 1});
     first().refitted = true;
     first().media[0].one_write_fails_in = 0;
     for (const std::string& key : {changed, beside, elsewhere}) Put(key), sim->RunFor(100ms);
@@ -42,11 +48,12 @@ class StandIn : public Story {
   }
 
   // The other node's disk has no object. With the later seeds that node restarts in the new pool.
-  void ChangeItWithoutItsNodeAndGoBack() {
+  void ChangeItWithoutItsNodeAndGoBack(const io::Callback& before = [] {}) {
     BeginWithADisk();
     Program& witness = sim->AddNode();
     witness.media[0].one_write_fails_in = 0;
     sim->RunFor(10s);
+    before();
     SwapLedgers();
     sim->Start(witness);
     if (GetParam() > 2) sim->RunFor(40s), Restart(witness);
@@ -113,6 +120,17 @@ TEST_P(StandIn, ADriveThatWasLeftOutBesideAnotherUndoesNoChange) {
 
 TEST_P(StandIn, NorDoesTheDiskOfANodeThatDidNotRunIfOneThatDidIsBack) {
   ChangeItWithoutItsNodeAndGoBack();
+  ExpectOnlyItsShardHeld();
+}
+
+TEST_P(StandIn, NorIfTheServerThatStandsInWasTheFirstToStop) {
+  ChangeItWithoutItsNodeAndGoBack([&] {
+    sim->Start(sim->metas()[1]);
+    sim->RunFor(10s);
+    sim->Leave(sim->metas()[0]);
+    sim->RunFor(20s);
+    sim->Kill(sim->metas()[1]);
+  });
   ExpectOnlyItsShardHeld();
 }
 
