@@ -171,13 +171,14 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drain-and-cancel-took-turns.md](bugs/drain-and-cancel-took-turns.md): A drain and its cancellation overruled each other until one timed out
 - [drain-gave-up-on-a-resting-drive.md](bugs/drain-gave-up-on-a-resting-drive.md): A drain gave up while another node's drive rested
 - [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
-- [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied (open)
+- [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
 - [expired-objects-evicted-live-ones.md](bugs/expired-objects-evicted-live-ones.md): Objects that had expired evicted live ones
 - [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
 - [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
 - [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
+- [held-shard-dropped-for-a-later-label.md](bugs/held-shard-dropped-for-a-later-label.md): A held shard is dropped when another disk tells of one lost change (open)
 - [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
 - [hurried-reads-refused-puts.md](bugs/hurried-reads-refused-puts.md): Reads with a few milliseconds had patient puts refused
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
@@ -185,11 +186,13 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [late-news-of-a-restart.md](bugs/late-news-of-a-restart.md): A read did not wait for its only holder, whose restart was not yet known
 - [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
+- [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
 - [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
+- [old-backup-taken-for-a-fork.md](bugs/old-backup-taken-for-a-fork.md): Restoring an older backup emptied a node that had missed one remove
 - [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
 - [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota
 - [paused-in-a-commit.md](bugs/paused-in-a-commit.md): A put waits seconds for a node that is paused in its commit (open)
@@ -263,9 +266,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare
 - [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
-- [returning-drive-holds-the-whole-node.md](bugs/returning-drive-holds-the-whole-node.md): Mounting a left-out drive again makes all its node's older objects misses (open)
+- [returning-drive-holds-the-whole-node.md](bugs/returning-drive-holds-the-whole-node.md): Mounting a left-out drive again makes all its node's older objects misses
 - [seen-restore-was-trusted.md](bugs/seen-restore-was-trusted.md): A restored log was trusted by the server that saw the restore
 - [tighter-quotas-evicted.md](bugs/tighter-quotas-evicted.md): Tighter quotas made drains and reads cost objects
+- [served-replicas-called-held.md](bugs/served-replicas-called-held.md): `status` called served replicas held
 - [unwitnessed-remove-undone.md](bugs/unwitnessed-remove-undone.md): A wipe undid a remove that no node had witnessed
 - [held-replicas-block-a-drain.md](bugs/held-replicas-block-a-drain.md): A drain of a node with held replicas never ended
 - [late-witness-taken-for-a-fork.md](bugs/late-witness-taken-for-a-fork.md): After a plain wipe, every object was held until an operator acted
@@ -493,6 +497,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
+- [views-outgrew-the-label.md](bugs/views-outgrew-the-label.md): A rolling restart lost objects when its views outgrew a small drive's label
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
 - [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`
 - [walled-node-noticed-late.md](bugs/walled-node-noticed-late.md): A node whose port drops packets is given up after 16 s, not 5 to 10

@@ -39,4 +39,7 @@ Each start of a node with disks writes one more list, of about 30 bytes for each
 ## What is left
 
 A copy of a drive has the original's id, and the pool never hears that it was made. While the original runs, the checkpoint passes the copy's label after about 15 s.
-Keeping the checkpoint half a minute behind would only move that limit, and make every put wait for the ledger that much longer after each takeover. It was not built.
+Keeping the checkpoint 35 s behind was tried, in three lines. A copy of 27 s was then served on all four seeds, through a takeover too. But that only moves the limit, and every put then waits for the ledger for 35 s after each takeover, against another promise.
+It also made eight runs of two stories fail, which expect no tombstone, or no belief, after 30 s. It was undone.
+
+Holding such a copy, and not emptying it, was weighed too. Changes since its label have left no tombstones, so nothing could ever prove it sound, and an order to serve it would bring removed objects back with a sound ledger. The pool must instead know of a drive while it is away, as it now does [at an upgrade](bugs/drive-left-out-at-the-upgrade.md) and [beside a clone](bugs/clone-hides-its-original.md).

@@ -1,6 +1,6 @@
 # A drive that is missing at its node's upgrade is emptied
 
-**Open.** A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that a drive that is left out costs only misses until it is back.
+A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that a drive that is left out costs only misses until it is back.
 
 ## How it showed
 
@@ -10,13 +10,19 @@ By reading, the old recipes kept such a node down and its drive safe, so for the
 
 ## The cause
 
-The tester took this from reading the code, and nobody has confirmed it.
 An old node names no drives, and the new run names only those that it has. `WithoutMissing` tells nobody of the folder that it skipped, so the checkpoint moves on.
 
-## The fix to try
+## The fix
 
-No fix was attempted, for lack of time. Report a skipped folder as a drive that fails to open is reported, so that the checkpoint waits for it.
+The log names a *placeholder* for the drives of each node of the older release. It does so when it hears such a node, and for every node in a log that the older release wrote, since a whole pool may be upgraded at once.
+The placeholder is awaited like a drive, until a run at that address has no folder that is missing, unread or newly made. A new file counts since, without `--skip-missing-disks`, a node makes one where its SSD is not mounted.
 
-## The test
+Reporting a skipped folder as a drive that fails to open was weighed. But `forget absent` could then not end the wait while the folder is in `--disk`, and it misses the new file.
 
-No test yet.
+**The cost.** A drive that is added in the same restart as the upgrade looks like such a file, and `status` asks for `forget absent`.
+
+**What is left.** A folder that is taken out of `--disk` in that restart is not awaited. Nothing knows of it.
+
+## The tests
+
+`OneThatIsMissingAtAnUpgradeIsAwaited`. The first version of the fix also awaited drives that had been new under the older server, which `NoneIsAwaitedAfterAnUpgradeWithAllOfThem` showed.

@@ -1,6 +1,6 @@
 # Mounting a left-out drive again makes all its node's older objects misses
 
-**Open.** A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that each of a node's disks is judged by its own label.
+A tester, which was a model, found it on the real programs at `6fb0be1d`. It breaks the promise that each of a node's disks is judged by its own label.
 
 ## How it showed
 
@@ -10,13 +10,19 @@ They were misses until `rangewell forget witnesses`, which also accepts the risk
 
 ## The cause
 
-The tester took this from reading the code, and nobody has confirmed it.
 `ShardState::HoldIfInDoubt` holds the whole shard for the oldest of its labels.
 
-## The fix to try
+## The fix
 
-No fix was attempted, for lack of time. Hold only the replicas that come from a label that is in doubt.
+If a node has replicas that are not in doubt, it holds the doubted drive as it does one that does not answer (`DiskLabels::HoldThoseInDoubt`). To the pool the drive is then still left out, so changes go on leaving it tombstones.
+Owners now tell nodes when a gap closes, and the node then takes the drive back.
 
-## The test
+A flag on each replica was weighed. It would have to be kept in labels and kept memory, and follow a replica from memory to a drive.
 
-No test yet.
+**The cost.** Nothing is written to that drive meanwhile, and nothing is evicted from it.
+
+**Still open.** A drive whose label already has a hold, from an earlier run or another node, still passes that on to the whole shard: `OneThatWasHeldOnAnotherNodeStillMakesItsNewNodeHold`.
+
+## The tests
+
+`OneThatIsInDoubtIsHeldAloneUntilItsWitnessIsBack` and `OrUntilAnOperatorAcceptsTheRiskAndItThenBringsBackNothingRemoved`.

@@ -1216,6 +1216,24 @@ BUGS = [
         "tombstones_.full()",
     ),
     Bug(
+        "disks: nothing stands for an older release's",
+        "src/meta/log/recall.cc",
+        "set_drives_unknown(log.head.has_checkpoint())",
+        "set_drives_unknown(false)",
+    ),
+    Bug(
+        "disks: one in doubt is not held alone",
+        "src/node/restart/disk_labels.cc",
+        "if (!others_are_sound) return {};",
+        "if (!others_are_sound || true) return {};",
+    ),
+    Bug(
+        "the log: an old backup is taken for a fork",
+        "src/meta/log/recall.cc",
+        "return other.Has(log.position()) ||",
+        "return (other.Has(log.position()) && other.head.forgotten_epoch() == 0) ||",
+    ),
+    Bug(
         "disks: a repaired log believes earlier labels",
         "src/meta/log/recall.cc",
         "log.BarLabelsBefore(oldest_label);",
@@ -1253,7 +1271,7 @@ BUGS = [
     ),
     Bug(
         "holds: an older release serves them from a disk",
-        "src/node/restart/label_control.h",
+        "src/node/restart/label_control.cc",
         "if (shard.has_hold())",
         "if (false)",
     ),
@@ -1272,8 +1290,8 @@ BUGS = [
     Bug(
         "an empty ledger: a disk that is served stays held",
         "src/node/restart/disk_labels.cc",
-        "std::exchange(found.held, false);",
-        "found.held;",
+        "std::exchange(found.held, false)",
+        "false",
     ),
     Bug(
         "an empty ledger: a quota that is lifted early returns",

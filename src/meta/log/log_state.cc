@@ -93,7 +93,7 @@ wire::RecentTombstones LogState::Repair(std::span<const wire::Mark* const> marks
   std::vector<const wire::Mark*> by_age(marks.begin(), marks.end());
   std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) {
     return std::tuple(mark->position().epoch(), mark->position().index(), mark->recent().size(),
-                      mark->bounds().size());
+                      mark->bounds().size(), mark->ByteSizeLong());
   });
   wire::RecentTombstones recalled = MakeUpForLostEntries(*this, by_age, epoch);
   uint64_t latest_lost = 0;

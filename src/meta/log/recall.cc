@@ -8,10 +8,35 @@ namespace rangewell::meta {
 namespace {
 
 // Stamps of two histories that have gone on apart cannot be compared, so neither's tombstones fit the other.
+// A backup from before all that the other remembers is no worse than an empty log.
 bool AreOrdered(const LogState& other, const LogState& log) {
-  const wire::Position& end = log.position();
-  return end.term() == 0 || (other.Has(end) && end.epoch() > other.head.forgotten_epoch()) ||
-         EpochThatOverrules(log, other) > other.position().epoch();
+  return other.Has(log.position()) || EpochThatOverrules(log, other) > other.position().epoch();
+}
+
+// The log's first epoch with an entry that the other lacks, or 0 if there is none or that is forgotten.
+uint64_t FirstEpochApart(const LogState& log, const LogState& other) {
+  uint64_t first = UINT64_MAX;
+  bool remembers_parting = log.head.forgotten_epoch() == 0;
+  for (const wire::Position& last : log.head.history()) {
+    if (other.Has(last)) {
+      remembers_parting = true;
+    } else {
+      first = std::min(first, last.epoch());
+    }
+  }
+  return remembers_parting && first != UINT64_MAX ? first : 0;
+}
+
+// A fork's tombstones vouch for nobody. But they still end what was put before the log went its own way, and
+// the nodes that have followed the log may be serving that.
+wire::RecentTombstones RecallFromFork(const wire::Mark& mark, uint64_t apart, Stamp now) {
+  wire::RecentTombstones recent;
+  if (apart == 0 || !recent.ParseFromString(mark.recent())) return {};
+  for (wire::Tombstone& tombstone : *recent.mutable_tombstones())
+    wire::SetStamp(tombstone.mutable_stamp(),
+                   std::min(wire::StampOf(tombstone.stamp()), StampAt(apart, kLongAgo)));
+  wire::SetStamp(recent.mutable_logged(), now);
+  return recent;
 }
 
 // What a node or a disk must have seen of one lost history, since no tombstone will tell it.
@@ -83,22 +108,13 @@ wire::Mark WitnessMarkOf(const LogState& log, Roster& roster) {
 }
 
 uint64_t EpochThatOverrules(const LogState& log, const LogState& other) {
-  uint64_t first = UINT64_MAX;
-  bool remembers_parting = log.head.forgotten_epoch() == 0;
-  for (const wire::Position& last : log.head.history()) {
-    if (other.Has(last)) {
-      remembers_parting = true;
-    } else {
-      first = std::min(first, last.epoch());
-    }
-  }
+  const uint64_t first = FirstEpochApart(log, other);
   const auto opened_by_then = [&](const wire::Gap& gap) { return gap.members() > 0 && gap.epoch() <= first; };
   const bool repaired_by_then =
       log.head.trusted_from() <= first || std::ranges::any_of(log.head.gaps(), opened_by_then);
   const bool logs_all = repaired_by_then && log.HasUnnamed() && log.head.unnamed_from().epoch() < first;
   const bool unchanged = log.head.tombstones().empty() && log.head.first_batch() == log.head.next_batch();
-  const bool overrules = remembers_parting && logs_all && (unchanged || other.position().epoch() < first);
-  return overrules && first != UINT64_MAX ? first : 0;
+  return logs_all && (unchanged || other.position().epoch() < first) ? first : 0;
 }
 
 wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire::Mark* const> marks,
@@ -113,6 +129,8 @@ wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire:
     histories.emplace_back(LogState::Of(*mark)).RaiseFloor(wire::StampOf(mark->floor()));
     const bool ordered = histories.size() == 1 && AreOrdered(histories.back(), log);
     const Needs needs = Recall(log, *mark, ordered ? &recalled : nullptr);
+    if (histories.size() == 1 && !ordered)
+      recalled = RecallFromFork(*mark, FirstEpochApart(log, histories.back()), all);
     base = std::max(base, needs.synced);
     // Without a checkpoint, this log's own changes have left no tombstones for disks.
     const bool had_no_disks = !ordered && !log.head.has_checkpoint();
@@ -127,6 +145,7 @@ wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire:
 
 void AdoptFromOlderRelease(LogState& log) {
   if (log.head.ends_kept_in() == log.position().term()) return;
+  log.head.set_drives_unknown(log.head.has_checkpoint());
   log.BarLabelsBefore(StampAt(log.head.trusted_from(), kLongAgo));  // Its repairs recalled nothing.
   if (log.head.tombstones().empty() && log.head.first_batch() == log.head.next_batch()) return;
   wire::TombstonePlace end;

@@ -84,6 +84,7 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     AskForInventory(attachment, news());
     attachment.state = Attachment::kListing;
   }
+  if (node.heartbeat.held_shards() > 0) news().set_doubted_before(DoubtedBefore(log_.draft().head));
   attachment.risk_accepted &= attachment.hold.has_value();
   const auto verdict = attachment.hold ? VerdictOn(*attachment.hold, log_.draft(), attachment.risk_accepted)
                                        : wire::Hold::KEEP;

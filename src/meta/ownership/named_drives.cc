@@ -1,6 +1,7 @@
 #include "meta/ownership/named_drives.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -16,9 +17,24 @@ bool IsDrained(const NodeInfo& node) {
 
 bool SaidGoodbye(const NodeInfo& node) { return !node.up() && node.stopped_run == node.incarnation(); }
 
+NodeList::Drive PlaceholderFor(const NodeInfo& node, Incarnation run) {
+  const uint64_t address = StableHash(node.address());
+  return {address, address, run};
+}
+
+bool IsPlaceholder(const NodeList::Drive& drive) { return drive.id == drive.address; }
+
+// A stream's first heartbeat names no drives.
+bool HasNamedAllItsDrives(const NodeInfo& node) {
+  const wire::NodeHeartbeat& said = node.heartbeat;
+  return node.stream != 0 && said.unread_drives() == 0 && (!said.has_disks() || !said.drives().empty());
+}
+
 NodeList::Drives DrivesOf(Roster& roster, const std::function<bool(const NodeInfo&)>& chosen) {
   NodeList::Drives drives;
   for (const NodeInfo& node : roster.nodes()) {
+    if (node.heartbeat.has_disks() && !node.heartbeat.has_blank_drive() && chosen(node))
+      drives.push_back(PlaceholderFor(node, node.incarnation()));
     if (node.heartbeat.drives().empty() || !chosen(node)) continue;
     const uint64_t address = StableHash(node.address());
     for (const uint64_t id : node.heartbeat.drives()) drives.push_back({id, address, node.incarnation()});
@@ -78,13 +94,42 @@ NodeList::Drives NamedDrives::Emptied() const {
   });
 }
 
+// A node may have been upgraded together with the server, which then never hears its older run.
+void NamedDrives::AddPlaceholders() {
+  LogState& log = log_.Amend();
+  log.head.clear_drives_unknown();
+  NodeList::Drives named = Named();
+  const auto add = [&](uint64_t list) {
+    for (const NodeList::Member& member : log.Nodes(list)) {
+      const Drive placeholder = PlaceholderFor(services_.roster[member.node], member.incarnation);
+      if (std::ranges::count(named, placeholder.address, &Drive::address) == 0) named.push_back(placeholder);
+    }
+  };
+  for (const wire::View& view : std::views::reverse(log.head.views())) add(view.members());
+  for (const auto& absence : log.head.absences()) {
+    if (!absence.forgotten()) add(absence.nodes());
+  }
+  std::ranges::sort(named);
+  Log(std::move(named));
+}
+
+// A later run may have made a new file where a drive should have been mounted.
+bool NamedDrives::IsNeedless(const Drive& drive) const {
+  return IsPlaceholder(drive) && std::ranges::any_of(services_.roster.nodes(), [&](const NodeInfo& node) {
+           return HasNamedAllItsDrives(node) &&
+                  (node.incarnation() == drive.incarnation || (node.up() && !node.heartbeat.blank_drive() &&
+                                                               StableHash(node.address()) == drive.address));
+         });
+}
+
 void NamedDrives::Update() {
+  if (log_.draft().head.drives_unknown()) AddPlaceholders();
   const NodeList::Drives present = Present();
   const NodeList::Drives emptied = Emptied();
   const auto before = std::exchange(left_out_since_, {});
   NodeList::Drives named = present;
   for (const Drive& drive : Unaccounted(Named(), present)) {
-    if (std::ranges::binary_search(emptied, drive)) continue;
+    if (std::ranges::binary_search(emptied, drive) || IsNeedless(drive)) continue;
     const Time since = before.contains(drive.id) ? before.at(drive.id) : services_.loop.Now();
     if (StampAt(log_.epoch(), since) < log_.draft().base()) continue;
     left_out_since_[drive.id] = since;

@@ -2,6 +2,9 @@
 //
 // A drive is named from when a node reports it. It is struck off when its node is drained or stops with
 // nothing on it, when an operator forgets it, or when the log has lost a change that it may have missed.
+//
+// An older release names no drives. A *placeholder* stands for those of each of its nodes, until a node at
+// that address has shown that it lacks none.
 #pragma once
 
 #include "meta/log/shard_log.h"
@@ -28,6 +31,8 @@ class NamedDrives {
   using Drive = NodeList::Drive;
 
   const NodeList::Drives& Named() const;
+  void AddPlaceholders();
+  bool IsNeedless(const Drive& drive) const;
   NodeList::Drives Present() const;
   NodeList::Drives Emptied() const;
   NodeList::Drives ToForget(const std::string& address) const;

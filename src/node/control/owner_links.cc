@@ -287,6 +287,8 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   }
   if (disk_labels_) heartbeat.set_held_replicas(disk_labels_->held_replicas());
   heartbeat.set_held_shards(static_cast<uint32_t>(shards_.CountHolds()));
+  heartbeat.set_blank_drive(false);
+  if (disk_labels_) disk_labels_->Describe(heartbeat);
   if (disk_labels_ && link.answered && link.heartbeat.names_drives()) disk_labels_->NameDrives(heartbeat);
   heartbeat.set_awaits_drive(disk_labels_ && disk_labels_->AwaitsDrive());
   CountUnreadDrives(store_, config_.missing_drives, heartbeat);
@@ -444,6 +446,7 @@ void OwnerLinks::HandleShards(Link& link) {
   }
   if (heartbeat.pool_id() != allegiance_.pool_id()) return Detach(shards_.StreamClosed(link.number));
 
+  if (disk_labels_ && disk_labels_->HoldThoseInDoubt(heartbeat)) return;
   trimmer_.TakeHeartbeat(link.number, heartbeat);
   ShardTable::Effects effects = shards_.TakeHeartbeat(link.number, heartbeat, now);
   Detach(effects.detached);

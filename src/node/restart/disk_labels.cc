@@ -4,8 +4,8 @@
 
 #include "node/control/allegiance.h"
 #include "node/restart/label_control.h"
+#include "node/restart/merged_labels.h"
 #include "node/store_disk.h"
-#include "wire/marks.h"
 
 namespace rangewell::node {
 namespace {
@@ -17,9 +17,6 @@ constexpr Duration kLabelSavesEvery = 1s;
 constexpr Duration kHeldAfter = kLease;
 constexpr Duration kScanStalledAfter = 30s;
 constexpr Duration kAwaitLastLabelFor = 10s;
-constexpr int kMostShardsWithHistories = 256;  // More would crowd replicas out of a small drive's label.
-
-Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.last_lease()); }
 
 std::vector<Stamp> LastLeasesIn(const std::string& label) {
   const kept::Control control = DecodeLabelControl(label);
@@ -37,35 +34,6 @@ void WarnOfAnotherPool(size_t replicas, const storage::DiskLog& log) {
   spdlog::warn("dropping the {} replicas on {}, since they are of another pool", replicas, log.name());
 }
 
-// The shard knows all that its latest label does, and may have missed any change since its earliest.
-void Merge(kept::Shard& shard, const kept::Shard& label) {
-  if (shard.listed() && !shard.from_disk()) *shard.mutable_memory_synced() = shard.synced();
-  if (!shard.from_disk() || LastLeaseOf(label) < wire::StampOf(shard.synced()))
-    *shard.mutable_synced() = label.last_lease();
-  shard.set_from_disk(true);
-  shard.set_listed(true);
-  if (label.has_hold()) {
-    if (!shard.has_hold() || wire::StampOf(label.hold().synced()) < wire::StampOf(shard.hold().synced()))
-      *shard.mutable_hold()->mutable_synced() = label.hold().synced();
-    shard.mutable_hold()->set_before(std::max(shard.hold().before(), label.hold().before()));
-    if (label.hold().has_label())
-      wire::NoteHeldLabel(*shard.mutable_hold(), wire::StampOf(label.hold().label()));
-    if (label.hold().ousted()) shard.mutable_hold()->set_ousted(true);
-  }
-  const auto progress = [](const kept::Shard& of) {
-    return std::tuple(of.epoch(), of.mark().position().epoch(), of.mark().position().index());
-  };
-  if (progress(label) <= progress(shard)) return;
-  shard.set_epoch(label.epoch());
-  shard.set_term(label.term());
-  shard.set_emptied_in(std::max(shard.emptied_in(), label.emptied_in()));
-  *shard.mutable_mark() = label.mark();
-  *shard.mutable_past() = label.past();
-  // The process that wrote the label may still be running.
-  for (wire::View& view : *shard.mutable_mark()->mutable_views()) view.clear_has_this_node();
-  for (wire::Gap& gap : *shard.mutable_past()->mutable_gaps()) gap.clear_has_this_node();
-}
-
 // A drive's label gets no later until its shard has a lease. Meanwhile kept memory may be saved to it too.
 void HoldBack(kept::Shard& shard, const kept::Shard& found) {
   if (!shard.from_disk() || !found.from_disk()) return;
@@ -77,7 +45,7 @@ void HoldBack(kept::Shard& shard, const kept::Shard& found) {
 
 DiskLabels::DiskLabels(io::Loop& loop, Store::Disk& disk, Hooks hooks)
     : loop_(loop), disk_(disk), hooks_(std::move(hooks)), logs_(disk.tier().logs()), timer_(loop.NewTimer()) {
-  for (storage::DiskLog* log : logs_) drives_.push_back({log});
+  for (storage::DiskLog* log : logs_) drives_.push_back({log, log->id()});
 }
 
 void DiskLabels::Recover() {
@@ -115,6 +83,13 @@ const kept::Control* DiskLabels::FullestFound() const {
   return fullest != found_.end() && fullest->replicas > 0 ? &fullest->control : nullptr;
 }
 
+void DiskLabels::Describe(wire::NodeHeartbeat& heartbeat) const {
+  for (const Drive& drive : drives_) {
+    if (!drive.log->recovering() && drive.log->id() == drive.id_if_blank) heartbeat.set_blank_drive(true);
+    heartbeat.set_held_shards(std::max(heartbeat.held_shards(), CountShardsInDoubt(drive)));
+  }
+}
+
 void DiskLabels::NameDrives(wire::NodeHeartbeat& heartbeat) const {
   for (const storage::DiskLog* log : logs_) {
     if (!log->recovering()) heartbeat.add_drives(log->id());
@@ -123,6 +98,7 @@ void DiskLabels::NameDrives(wire::NodeHeartbeat& heartbeat) const {
 
 void DiskLabels::TakeFound(const kept::Allegiance& pool, int shard_count) {
   taken_.clear();
+  doubted_before_.clear();
   if (IsOrdered(pool)) unvouched_.KeepOnlyThoseAwaitedBy(pool);
   for (Found& found : std::exchange(found_, {})) {
     if (found.replicas == 0) continue;
@@ -143,6 +119,9 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   first_number_ = std::max(first_number_, kept.last_label() + 1);
   next_label_ = loop_.Now();
   TakeFound(kept.allegiance(), kept.shards_size());
+  memory_rests_on_labels_ = std::ranges::any_of(kept.shards(), [](const kept::Shard& shard) {
+    return shard.from_disk() && !shard.has_memory_synced();
+  });
   std::optional<kept::Control> joined = kept;
   if (!stand_ins_.HandOver(*joined)) joined.reset();
   for (Found& found : taken_) {
@@ -174,15 +153,89 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, i
   return stand_ins_.HandOver(inherited) || !taken_.empty() ? std::optional(inherited) : std::nullopt;
 }
 
+bool DiskLabels::HoldThoseInDoubt(const wire::MetaHeartbeat& heartbeat) {
+  std::optional<kept::Control> control;
+  std::set<const storage::DiskLog*> doubted;
+  for (const wire::ShardNews& news : heartbeat.news()) {
+    if (news.has_list_from() || news.has_doubted_before())
+      doubted_before_[news.index()] = news.doubted_before();
+    if (!news.has_list_from() || news.list_from().epoch() >= news.doubted_before() || memory_rests_on_labels_)
+      continue;
+    if (!control) control = hooks_.control();
+    if (std::cmp_less(news.index(), control->shards_size()))
+      doubted.merge(InDoubtAlone(news, control->shards(static_cast<int>(news.index()))));
+  }
+  if (doubted.empty()) return false;
+
+  for (Drive& drive : drives_) {
+    if (doubted.contains(drive.log)) HoldInDoubt(drive, *control);
+  }
+  for (int i = 0; i < control->shards_size(); ++i) {
+    if (control->shards(i).from_disk()) Unmerge(*control->mutable_shards(i), OldestUnjudged(i));
+  }
+  hooks_.rejoin(*control);
+  return true;
+}
+
+// None if all that the node has of the shard is in doubt. It then holds the shard, and can use its drives.
+std::set<const storage::DiskLog*> DiskLabels::InDoubtAlone(const wire::ShardNews& news,
+                                                           const kept::Shard& shard) const {
+  if (!shard.from_disk()) return {};
+  std::set<const storage::DiskLog*> doubted;
+  bool others_are_sound = false;
+  for (const Found& found : taken_) {
+    const kept::Shard& label = found.control.shards(static_cast<int>(news.index()));
+    if (!label.from_disk()) continue;
+    if (LastLeaseOf(label).epoch >= news.doubted_before()) {
+      others_are_sound = true;
+    } else if (!found.held || LastLeaseOf(label) >= wire::StampOf(news.list_from())) {
+      doubted.insert(found.log);
+    }
+  }
+  if (shard.has_memory_synced()) others_are_sound = shard.memory_synced().epoch() >= news.doubted_before();
+  if (!others_are_sound) return {};
+  return doubted;
+}
+
+void DiskLabels::HoldInDoubt(Drive& drive, const kept::Control& control) {
+  storage::DiskLog& log = *drive.log;
+  log.Hold();
+  if (!drive.held) drive.held = Held{LabelFor(log, control)};
+  drive.held->in_doubt = true;
+  disk_.Withhold(log, drive.held->listings);
+  unvouched_.Take(log);
+  std::erase_if(taken_, [&](const Found& found) { return found.log == &log; });
+  CountHeld();
+  spdlog::warn(
+      "holding the {} replicas on {}, since the ledger may have lost their removes. See `rangewell status`",
+      drive.held->listings.size(), log.name());
+}
+
+std::optional<Stamp> DiskLabels::OldestUnjudged(int shard) const {
+  std::optional<Stamp> oldest;
+  for (const Found& found : taken_) {
+    const kept::Shard& label = found.control.shards(shard);
+    if (label.from_disk() && (!oldest || LastLeaseOf(label) < *oldest)) oldest = LastLeaseOf(label);
+  }
+  return oldest;
+}
+
+uint32_t DiskLabels::CountShardsInDoubt(const Drive& drive) const {
+  if (!drive.held || !drive.held->in_doubt || drive.held->listings.empty()) return 0;
+  const auto& labels = drive.held->control.shards();
+  return static_cast<uint32_t>(std::ranges::count_if(doubted_before_, [&](const auto& doubt) {
+    return std::cmp_less(doubt.first, labels.size()) &&
+           LastLeaseOf(labels[static_cast<int>(doubt.first)]).epoch < doubt.second;
+  }));
+}
+
 void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
   for (Found& found : taken_) {
     kept::Shard& label = *found.control.mutable_shards(static_cast<int>(shard));
     if (!label.from_disk()) continue;
     if (label.has_last_lease() && LastLeaseOf(label) >= oldest_label) {
       // The ledger vouches for it after all, as for an older release's label, which names no founding.
-      const bool was_held = std::exchange(found.held, false);
-      if (was_held && taken_.size() == logs_.size() && std::ranges::none_of(taken_, &Found::held))
-        unvouched_ = {};
+      if (std::exchange(found.held, false)) unvouched_.Take(*found.log);
       continue;
     }
     if (!found.held && !std::exchange(found.refused, true)) {
@@ -245,7 +298,7 @@ void DiskLabels::Watch(Drive& drive, Duration still) {
                   drive.held->listings.size(), log.name());
   }
   // Without the ledger, the node could not get back the leases and the votes that it gives up for this.
-  if (!log.stalled() && hooks_.in_touch()) TakeBack(drive);
+  if (!log.stalled() && hooks_.in_touch() && CountShardsInDoubt(drive) == 0) TakeBack(drive);
 }
 
 // The pool has logged the changes since the drive's label, since that has held its checkpoints back.
@@ -253,6 +306,7 @@ void DiskLabels::TakeBack(Drive& drive) {
   storage::DiskLog& log = *drive.log;
   kept::Control joined = hooks_.control();
   Held held = *std::exchange(drive.held, std::nullopt);
+  memory_rests_on_labels_ = false;
   if (stand_ins_.HandOver(joined)) hooks_.rejoin(joined);
   if (held.listings.empty()) return log.EndReturn();
   const bool unvouched = held.live && IsUnvouched(held.control, joined.allegiance());
@@ -301,19 +355,13 @@ void DiskLabels::Write() {
   last_number_ = std::max(first_number_, last_number_ + 1);
   kept::Control control = hooks_.control();
   stand_ins_.Note(control);
-  for (kept::Shard& shard : *control.mutable_shards()) {
-    shard.mutable_past()->clear_recent();
-    if (control.shards_size() <= kMostShardsWithHistories) continue;
-    shard.mutable_past()->clear_history();
-    shard.mutable_past()->clear_bounds();
-  }
   for (Drive& drive : drives_) {
     if (drive.log->away()) continue;
     kept::Control label = LabelFor(*drive.log, control);
     const auto found = std::ranges::find(taken_, drive.log, &Found::log);
     const bool vouched = found != taken_.end() && !found->held;
     if (vouched || !unvouched_.Relabel(*drive.log, last_number_, control))
-      disk_.WriteLabel(*drive.log, last_number_, EncodeLabelControl(label));
+      disk_.WriteLabel(*drive.log, last_number_, EncodeLabelControl(label, drive.log->geometry()));
     const kept::Control* awaited =
         vouched ? nullptr : unvouched_.LabelAwaitedBy(control.allegiance(), *drive.log);
     drive.awaited = awaited != nullptr;

@@ -7,7 +7,12 @@
 //
 // A drive that has not answered for a lease is *held*: its replicas leave the store, and are kept here with
 // the label that it would then have been given. When it answers, it is judged as if it had just been put in.
+// So is one whose label is from before an open gap (see meta/log/gaps.h), until that closes, if the node has
+// other replicas that are not in doubt.
 #pragma once
+
+#include <map>
+#include <set>
 
 #include "io/loop.h"
 #include "node/restart/kept.pb.h"
@@ -44,9 +49,12 @@ class DiskLabels {
   // Until then: the label of the drive that has most replicas, or null if none has any.
   const kept::Control* FullestFound() const;
   size_t held_replicas() const { return unvouched_.replicas(); }
+  void Describe(wire::NodeHeartbeat& heartbeat) const;  // Adds to what it says of the node.
   void NameDrives(wire::NodeHeartbeat& heartbeat) const;
   // Whether the node has so lately started without a drive that what it lacks must not be a miss yet.
   bool AwaitsDrive() const { return loop_.Now() < awaits_until_; }
+  // Before the node acts on an owner's heartbeat. If it says so, the node has rejoined, and must ignore that.
+  bool HoldThoseInDoubt(const wire::MetaHeartbeat& heartbeat);
   // Drops what the drives with an older label have brought of the shard.
   void Judge(uint32_t shard, Stamp oldest_label);
   bool Believes(uint32_t shard, const Version& version) const;  // Whether it is on one of the others.
@@ -69,9 +77,11 @@ class DiskLabels {
     kept::Control control;
     std::vector<storage::Listing> listings = {};
     std::optional<storage::LiveSet> live = {};  // If they are from a late scan.
+    bool in_doubt = false;
   };
   struct Drive {
     storage::DiskLog* log = nullptr;
+    uint64_t id_if_blank = 0;
     // Without their marks, a label of this run that is durable, and one that was begun with that number.
     std::optional<kept::Control> durable = {};
     std::optional<std::pair<uint64_t, kept::Control>> begun = {};
@@ -81,6 +91,10 @@ class DiskLabels {
     bool awaited = false;  // As in UnvouchedDrives.
   };
 
+  std::set<const storage::DiskLog*> InDoubtAlone(const wire::ShardNews& news, const kept::Shard& shard) const;
+  void HoldInDoubt(Drive& drive, const kept::Control& control);
+  std::optional<Stamp> OldestUnjudged(int shard) const;
+  uint32_t CountShardsInDoubt(const Drive& drive) const;
   void Tick();
   void Watch(Drive& drive, Duration still);
   void TakeBack(Drive& drive);
@@ -105,6 +119,9 @@ class DiskLabels {
   std::vector<Found> taken_;
   UnvouchedDrives unvouched_;
   StandIns stand_ins_;
+  std::map<uint32_t, uint64_t> doubted_before_;  // By shard, as its owner last said.
+  // It was kept by a run that had only labels to go by, and perhaps not these.
+  bool memory_rests_on_labels_ = false;
   uint64_t first_number_ = 1;
   uint64_t last_number_ = 0;
   Time next_label_ = kNever;  // Even if nothing is saved.

@@ -7,24 +7,13 @@
 #include <string>
 
 #include "node/restart/kept.pb.h"
+#include "storage/disk/format.h"
 
 namespace rangewell::node {
 
-inline std::string EncodeLabelControl(kept::Control control) {
-  for (kept::Shard& shard : *control.mutable_shards()) {
-    if (shard.has_hold()) shard.set_allocated_hidden_last_lease(shard.release_last_lease());
-  }
-  return control.SerializeAsString();
-}
-
+// Marks grow while servers restart, so it leaves out as much of them as the label has no room for.
+std::string EncodeLabelControl(kept::Control control, const storage::Geometry& drive);
 // An empty one, if it is damaged.
-inline kept::Control DecodeLabelControl(const std::string& stored) {
-  kept::Control control;
-  if (!control.ParseFromString(stored)) return {};
-  for (kept::Shard& shard : *control.mutable_shards()) {
-    if (shard.has_hidden_last_lease()) shard.set_allocated_last_lease(shard.release_hidden_last_lease());
-  }
-  return control;
-}
+kept::Control DecodeLabelControl(const std::string& stored);
 
 }  // namespace rangewell::node

@@ -63,7 +63,9 @@ bool UnvouchedDrives::Relabel(storage::DiskLog& log, uint64_t number, const kept
     return false;
   }
   WitnessChanges(held->control, now);
-  log.WriteLabel([&] { return storage::Label{number, EncodeLabelControl(held->control), held->live}; });
+  log.WriteLabel([&] {
+    return storage::Label{number, EncodeLabelControl(held->control, log.geometry()), held->live};
+  });
   return true;
 }
 

@@ -1,4 +1,5 @@
 // A node that starts from a disk keeps its objects, and no disk brings back one that was removed or replaced.
+#include "meta/log/cell_checksum.h"
 #include "node/store_disk.h"
 #include "stories/story.h"
 
@@ -143,6 +144,36 @@ class Disks : public Story {
     sim->ReplaceLedger(GetParam() % 2 == 0 ? before : LedgerService::Contents());
     RestartMetas();
     sim->RunFor(kCheckpointed);
+  }
+
+  // The servers stop, and the log is made as release 217af9ec would have left it.
+  void StopAsAnOlderRelease() {
+    for (Program& meta : sim->metas()) sim->Kill(meta);
+    sim->RunFor(1s);
+    wire::LogHead head = Head("k");
+    head.clear_drives();
+    head.clear_ends_kept_in();
+    LedgerService::Contents contents = sim->ledger().contents();
+    contents.cells.at(HeadCell("k")) = *meta::CheckedCell(HeadCell("k"), head).value;
+    sim->ledger().Replace(std::move(contents));
+  }
+
+  // While the holder runs without its drives, the ledger is wiped, and a witness is paused. Gives that.
+  Program& LeaveOutThroughAWipe() {
+    sim->Kill(*holder);
+    backup = std::exchange(holder->media, std::vector<Medium>(1));
+    holder->media[0].one_write_fails_in = 0;
+    sim->Start(*holder);
+    sim->RunFor(kCheckpointed);
+    PutUntil([&] { return holder->node->stats().disk_replicas > 0; });
+    sim->RunFor(kLabelled);
+    Program& witness = NodeOtherThan(*holder);
+    sim->Pause(witness);
+    sim->ReplaceLedger({});
+    RestartMetas();
+    sim->RunFor(2 * kCheckpointed);
+    EXPECT_FALSE(holder->InDoubt());
+    return witness;
   }
 
   // It keeps its memory, and is left paused. `media` gets the disks that it had.
@@ -758,6 +789,99 @@ TEST_P(Disks, AWipeAndThenARestoreCostOneThatMissedNoChangeNothing) {
   sim->RunFor(kCheckpointed);
   sim->Start(*holder);
   ExpectServed(*holder);
+}
+
+// Its node makes a new file where it should be mounted.
+TEST_P(Disks, OneThatIsMissingAtAnUpgradeIsAwaited) {
+  BeginWithOneCopy();
+  StopAsAnOlderRelease();
+  sim->Kill(*holder);
+  backup = std::exchange(holder->media, std::vector<Medium>(1));
+  sim->Start(*holder);
+  RestartMetas();
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), 1U);
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, NoneIsAwaitedAfterAnUpgradeWithAllOfThem) {
+  BeginWithOneCopy();
+  StopAsAnOlderRelease();
+  if (GetParam() > 2) Restart(*holder);
+  RestartMetas();
+  sim->RunFor(2 * kCheckpointed);
+  EXPECT_EQ(CountLeftOut(), 0U);
+  EXPECT_EQ(Head("k").checkpoint().epoch(), Head("k").history().rbegin()->epoch());
+}
+
+TEST_P(Disks, OneThatIsInDoubtIsHeldAloneUntilItsWitnessIsBack) {
+  BeginWithOneCopy();
+  Program& witness = LeaveOutThroughAWipe();
+  const std::vector<node::Holding> before = holder->node->store().List();
+  const auto served = [&](const node::Holding& holding) { return holder->Holds(holding.version); };
+  const size_t lasting = GetParam() > 2 ? before.size() : holder->node->stats().disk_replicas;
+  RestartBesideBackup();
+  sim->RunFor(kCheckpointed);
+  EXPECT_EQ(std::ranges::count_if(before, served), lasting);
+  EXPECT_GT(HeldDrives(), 0U);
+  EXPECT_CODE(Read("k", 0, 30s), kMiss);
+  sim->Resume(witness);
+  Until([&] { return HeldDrives() == 0; });
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, OrUntilAnOperatorAcceptsTheRiskAndItThenBringsBackNothingRemoved) {
+  BeginWithOneCopy();
+  PutUntil([&] { return holder->node->stats().disk_replicas > 2; });
+  sim->RunFor(kLabelled);
+  LeaveOutThroughAWipe();
+  RestartBesideBackup();
+  sim->RunFor(kCheckpointed);
+  const uint64_t replicas = holder->node->stats().replicas;
+  const auto holds = [](const auto& node) { return node.heartbeat().held_shards() > 0; };
+  EXPECT_TRUE(std::ranges::any_of(Owner("k").meta->Describe().nodes(), holds));
+  EXPECT_CODE(Remove("k"), kOk);
+  RestartMetas();
+  ChangeOtherKeys();
+  EXPECT_GT(HeldDrives(), 0U);
+  Forget("witnesses");
+  EXPECT_EQ(HeldDrives(), 0U);
+  EXPECT_GT(holder->node->stats().replicas, replicas);
+  ExpectNeverServed(*holder);
+}
+
+// A known issue.
+TEST_P(Disks, OneThatWasHeldOnAnotherNodeStillMakesItsNewNodeHold) {
+  Program& other = BeginWithKeptMemory();
+  sim->RunFor(kCheckpointed);
+  sim->Kill(*holder);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(kCheckpointed);
+  sim->Start(*holder);
+  sim->RunFor(kCheckpointed);
+  ASSERT_TRUE(holder->Doubts(version) && !other.InDoubt());
+  sim->Kill(*holder);
+  backup = std::exchange(holder->media, {});
+  ResumeFromBackup(other);
+  sim->RunFor(kCheckpointed);
+  EXPECT_TRUE(other.Doubts(Latest("in memory").version));
+}
+
+TEST_P(Disks, OneThatIsServedAfterAWipeIsNotCalledHeldBesideAnEmptyOne) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  sim->RunFor(kCheckpointed);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(kCheckpointed);
+  holder->media.emplace_back();
+  sim->Start(*holder);
+  ExpectServed(*holder);
+  sim->RunFor(3s);
+  const wire::Description pool = Owner("k").meta->Describe();
+  for (const auto& node : pool.nodes()) EXPECT_EQ(node.heartbeat().held_replicas(), 0U);
 }
 
 TEST_P(Disks, OneThatWasDrainedIsNotAwaited) {

@@ -90,6 +90,19 @@ TEST_P(Witnesses, SoItDoesInALongLogOfWhichTheLedgerHasTheRest) {
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
+TEST_P(Witnesses, SoItDoesIfTheBackupIsOlderThanAllThatTheyRemember) {
+  BeginWithASleeper();
+  LedgerService::Contents before = sim->ledger().contents();
+  for (int i = 0; i < 18; ++i) RestartMetas(), sim->RunFor(7s);
+  ASSERT_TRUE(Remove("removed").ok());
+  sim->ReplaceLedger(std::move(before));
+  if (GetParam() > 2) RestartMetas();
+  sim->RunFor(40s);
+  Return();
+  if (first().InDoubt()) AcceptTheRiskFor("k");  // It has slept through epochs that nobody remembers.
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
 TEST_P(Witnesses, ALostRemoveThatTheyHadNoRoomForIsNotUndone) {
   BeginWithASleeper();
   LedgerService::Contents before = sim->ledger().contents();
@@ -212,6 +225,30 @@ TEST_P(Witnesses, NorDoesADiskThatIsAlreadyHeldWhenThoseAreLost) {
   sim->RunFor(10s);
   EXPECT_FALSE(first().Holds(removed));
   EXPECT_CODE(Read("removed", 1, 20s), kMiss);
+}
+
+// A known issue. A label has its node's mark, but not the tombstones in that.
+TEST_P(Witnesses, AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfOneLostRemove) {
+  BeginWithAStoppedNode(3);
+  MakeAbsent(sim->nodes()[2]);
+  ASSERT_TRUE(Remove("removed").ok());
+  sim->RunFor(7s);
+  sim->Kill(sim->nodes()[1]);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->Resume(sim->nodes()[2]);
+  sim->RunFor(20s);
+  sim->Start(first());
+  Until([&] { return first().Doubts(kept); });
+  sim->RunFor(5s);
+  ExcuseDrop(first(), "k");
+  sim->Start(sim->nodes()[1]);
+  const auto dropped = [&](const Program& node) { return !node.node->store().Find(kept); };
+  ASSERT_FALSE(dropped(sim->nodes()[2]));
+  const auto either = [&] { return dropped(first()) || dropped(sim->nodes()[2]); };
+  sim->RunUntil(either, 30s);  // The checker may end the run at the first node's drop.
+  EXPECT_TRUE(either());
+  sim.reset();
 }
 
 TEST_P(Witnesses, ARunningServerVouchesForTheDiskOfItsOnlyNode) {

@@ -1,0 +1,58 @@
+#include "node/restart/label_control.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr int kMostShardsWithHistories = 256;  // A label is written every few seconds.
+
+// A repair awaits the members of the last two views that have any.
+void DropOldViews(kept::Shard& shard) {
+  auto& views = *shard.mutable_mark()->mutable_views();
+  int first = views.size();
+  for (int wanted = 2; first > 0 && wanted > 0;) wanted -= views[--first].size() > 0 ? 1 : 0;
+  views.DeleteSubrange(0, first);
+}
+
+void DropServers(kept::Shard& shard) {
+  for (wire::View& view : *shard.mutable_mark()->mutable_views()) view.clear_servers();
+}
+
+void DropHistory(kept::Shard& shard) {
+  shard.mutable_past()->clear_history();
+  shard.mutable_past()->clear_bounds();
+}
+
+// A view without members makes a repair wait for an operator, if it has no better mark.
+void DropMembers(kept::Shard& shard) {
+  shard.clear_past();
+  if (shard.mark().views().empty()) return;
+  shard.mutable_mark()->clear_views();
+  shard.mutable_mark()->add_views();
+}
+
+}  // namespace
+
+std::string EncodeLabelControl(kept::Control control, const storage::Geometry& drive) {
+  for (kept::Shard& shard : *control.mutable_shards()) {
+    shard.mutable_past()->clear_recent();
+    if (control.shards_size() > kMostShardsWithHistories) DropHistory(shard);
+    if (shard.has_hold()) shard.set_allocated_hidden_last_lease(shard.release_last_lease());
+  }
+  const uint64_t room = drive.label_blocks * storage::kBlockBytes / 8 * 7;  // The rest names replicas.
+  for (const auto shorten : {DropOldViews, DropServers, DropHistory, DropMembers}) {
+    if (control.ByteSizeLong() <= room) break;
+    std::ranges::for_each(*control.mutable_shards(), shorten);
+  }
+  return control.SerializeAsString();
+}
+
+kept::Control DecodeLabelControl(const std::string& stored) {
+  kept::Control control;
+  if (!control.ParseFromString(stored)) return {};
+  for (kept::Shard& shard : *control.mutable_shards()) {
+    if (shard.has_hidden_last_lease()) shard.set_allocated_last_lease(shard.release_hidden_last_lease());
+  }
+  return control;
+}
+
+}  // namespace rangewell::node
