@@ -12,10 +12,11 @@ The source had been added for one case. A clone of a running machine has the ori
 
 A clone is still taken for a restart if it does answer at the address, or comes from the original's source address, or reaches a server that has run for 10 s and still knows nothing of the original: see [clone-before-the-logs.md](bugs/clone-before-the-logs.md).
 The original is then [ousted](bugs/restore-believes-stale-kept-memory.md), and holds its objects when it returns: `ANodeWhoseCloneHasPassedForItsRestartHoldsItsObjects`.
-It could still serve them for the rest of its lease. So a new run now also waits while the earlier one's stream is open, and if that ended in silence, until 11 s after its last heartbeat. A real restart has the same kernel, which closes that stream, so it seldom waits.
-The cost is up to 8 s for a node that is killed and restarted while it is paused or cut off. A tester, which was a model, measured 7 s, in 5 of which that node's disks were *unavailable*. Holding up every change in place of the new run was weighed, but puts would wait too. `OneThatTakesTheAddressWaitsForTheOriginalsLease` fails on all four seeds without the wait.
+It could still serve them for the rest of its lease. So a new run now also waits while the earlier one's stream is open. If that ended in silence, one from another source waits until 11 s after its last heartbeat.
+At first one from the same source did too. But a tester, which was a model, showed that a hung node which a watchdog restarts was then kept out for 7 s, and that about 25 reads failed. That part was undone: `AHungNodeThatIsRestartedDoesNotWait`.
+Holding up every change in place of the new run was weighed, but puts would wait too. `OneThatTakesTheAddressWaitsForTheOriginalsLease` fails on all four seeds without the wait.
 
-Two runs are left. In one, a node crashes and restarts, and must be let in. In the other, the original's stream is reset, or the server is new, and the clone dials. The server gets the same inputs, and lets it in: `ButItStillDoesNotIfTheOriginalsStreamWasReset`.
+Two runs are left. In one, a node crashes and restarts, and must be let in. In the other, a clone dials, and the original's stream has been reset, or the server is new, or the original is silent and has the same source. The server gets the same inputs, and lets it in: `ButItStillDoesNotIfTheOriginalsStreamWasReset`.
 Only a wait of 11 s after every crash would close that. Nor does the wait cover a lease that the standby's polls have renewed.
 
 **Old ledgers and old servers.** A list that names a node twice now gives one node with two runs. The earlier run is truly dead, so it may count towards closing a view, and the node's next view ends all its absences.

@@ -441,12 +441,13 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
 }
 
 // A node on a clone of a running machine has the original's seat, and would prove that one dead. So a new run
-// that comes from another host waits until it has answered at its address. And a kernel closes the streams of
-// a run that has ended, so unless that was seen, any new run waits for that one's lease.
+// waits while the earlier one's stream is open. If it comes from another host, it also waits until it has
+// answered at its address, and for the lease of a run that fell silent.
 bool Server::MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node) {
   if (heartbeat.incarnation() == node.incarnation()) return false;
   const bool fell_silent = node.stream != 0 && node.down_since >= node.heartbeat_at + kSilenceLimit;
-  if (node.up() || (fell_silent && loop_.Now() < node.heartbeat_at + kLeaseWait)) return true;
+  if (node.up() || (fell_silent && peer.host != node.host && loop_.Now() < node.heartbeat_at + kLeaseWait))
+    return true;
   if (peer.host == node.host || peer.answered == true) return false;
   if (peer.question) return true;
   peer.question = address_checks_.Identify(

@@ -47,6 +47,17 @@ TEST_P(Clones, OneThatTakesTheAddressWaitsForTheOriginalsLease) {
     sim->Kill(*node), node->cloned = false, node->advertise.clear();
 }
 
+TEST_P(Clones, AHungNodeThatIsRestartedDoesNotWait) {
+  Begin({.metas = 1, .shards = 1});
+  sim->RunFor(12s);
+  sim->Pause(original());
+  sim->RunFor(4s);
+  Restart(original());
+  sim->RunFor(2s);
+  const wire::Description description = sim->metas()[0].meta->Describe();
+  EXPECT_EQ(std::ranges::count_if(description.nodes(), [](const auto& node) { return node.up(); }), 4);
+}
+
 // A known issue. The server gets just what it would from a crash and a restart.
 TEST_P(Clones, ButItStillDoesNotIfTheOriginalsStreamWasReset) {
   BeginAndLoseTheOriginal();
