@@ -258,6 +258,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
 - [hold-outlasted-its-witnesses.md](bugs/hold-outlasted-its-witnesses.md): A hold outlasts the return of all its witnesses
 - [failure-forgotten-with-its-entry.md](bugs/failure-forgotten-with-its-entry.md): An object that a disk brings back stays at one replica
+- [put-gives-up-before-the-recheck.md](bugs/put-gives-up-before-the-recheck.md): A put gives up just after a slow node's link is mended
+- [waiting-reads-make-others-busy.md](bugs/waiting-reads-make-others-busy.md): Reads that wait for a dead owner make others busy
 - [many-losses-pass-for-evictions.md](bugs/many-losses-pass-for-evictions.md): Most of a failed drive's replicas are never rebuilt after a takeover
 - [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one
 - [map-guard-repeated-after-a-wipe.md](bugs/map-guard-repeated-after-a-wipe.md): A change to the map landed on a map that its server had never seen

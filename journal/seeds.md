@@ -155,4 +155,37 @@ No target gives a running meta server a log that has sound checksums and makes n
 
 ## Lost ledgers
 
-Seeds from 50,000,000 on wipe the ledger often, restore it with no `init --replace`, and have faults of up to 45 s. They rebuild [a private variant](bugs/repaired-log-bars-sound-replicas.md) from its description. About 1% fail.
+Seeds from 50,000,000 on wipe the ledger often, restore it with no `init --replace`, and have faults of up to 45 s. They rebuild [a private variant](bugs/repaired-log-bars-sound-replicas.md) from its description. About one in 200 fails.
+
+A model ran these. Each cell has the first seed of a batch. A batch has 1,000 seeds, or 400 with drives or bad disks. None gave wrong bytes or a stale read.
+
+| Code | Ordinary | Hard | Drives | Bad disks | Managed | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `3799917c` | 300000 to 304000 | 10300000 to 10304000 | 20300000 to 20304000 | 25300000 to 25303000 | 40300000 to 40303000 | 10300755, 10301461, 20304368 |
+| With narrower checks | 305000 | 10305000 | 20305000 | 25304000, 25305000 | 40304000, 40305000 | 0 |
+| Drafts of `85491927` | 306000 to 308000 | 10306000 to 10308000 | 20306000, 20307000 | 25306000, 25307000 | 40306000, 40307000 | 308475 |
+| `85491927` | 309000, 310000 | 10309000, 10310000 | 20308000, 20309000 | 25308000, 25309000 | 40308000, 40309000 | 0 |
+| About `72f8d23b` | 311000, 312000 | 10311000, 10312000 | 20311000 | 25310000, 25311000 | 40310000, 40311000 | 10312965, 10312994 |
+
+That is 6 of 46,600. One more batch hung on its first seed, 20310000, which passes in the next build. A header had changed in the middle of its build. [Trials of the excuses](tests-changed-by-the-later-fixes.md#what-became-of-the-simulators-remedies) ran 4,800 other seeds, and found 20401343.
+
+| Code | Seeds with lost ledgers | Failed |
+| --- | --- | --- |
+| `3799917c`, with narrower checks | 1,500 from 50000000 | 15 |
+| A draft of `85491927` | About 1,200 from 50002000, when its time ran out | 9 |
+| About `72f8d23b` | 3,200 from 50000000 | 15 |
+
+| Seeds | The check says | Cause |
+| --- | --- | --- |
+| 201469 at `38f5234e`, 10301461 | A false miss | The check's fault. A holding node had stopped with its memory, and its successor had yet to run and take the holds in. `AreMissesWhileTheirNodeRestartsAndAreHeldAfterwards` failed with the old check, and shows that the hold lasts |
+| 20401343 | A missing repair | [Fixed](bugs/failure-forgotten-with-its-entry.md) |
+| 308475, 50002785, 50002952 | A hold that never ends | [Fixed](bugs/hold-outlasted-its-witnesses.md) |
+| 10300755, 20304368, 50000271, 50000986 | A needless repair | [Fixed](bugs/needless-repairs.md#a-narrower-fix-and-two-more-causes) |
+| 10312965 | A survivor's read is *busy* | [Open](bugs/waiting-reads-make-others-busy.md) |
+| 10312994 | A put fails after the faults | [Open](bugs/put-gives-up-before-the-recheck.md) |
+| Seven of the first two runs, and 50000459, 50002949 and 50003135 in the last | The pool stays down | Nearly all follow a restore to a backup of another pool that had never served. `663bae49` fixed some. **The last three are open,** and have no story |
+| Four in each of the first two runs, and ten in the last, such as 50001049. Also 25201513 at `38f5234e` | A last replica is dropped | **Not confirmed.** In the eight that were read, a node held what its disk had after a wipe or restore, and dropped it at a further repair of the log. That fits [a known issue](bugs/repaired-log-bars-sound-replicas.md#still-open), but no check knows which changes a disk has missed |
+| 50001804 | A stray replica | The check's own `forget witnesses` brought a removed object back, which is that command's risk |
+| 50000864, 50001192 | The same | The excuse for a lost `init --replace` had been deleted |
+| 50000204, 50000834, 50001419 | An exception | The checks missed events of replicas that a held drive also had. Mended |
+| 50000068 | A put fails after the faults | A fault outlasted the run's patience, and was not over. Mended |

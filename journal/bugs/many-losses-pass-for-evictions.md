@@ -12,7 +12,7 @@ What a draining node drops counts as damaged. The report goes at once, so it com
 
 **The price.** After such a loss, that node's evictions of older objects are repaired if they fall into a takeover. A server of `217af9ec` heeds the report only when a node attaches.
 
-**The tests.** The three stories in `shrinking_sets.cc`. Before the fix, each rebuilt exactly 1,024 of 1,156 replicas. The later tester's script now rebuilds all 6,209 of its drive's.
+**The tests.** The three stories in `shrinking_sets.cc`. Before the fix, each rebuilt exactly 1,024 of 1,156 replicas. The later tester's script now rebuilds all 6,209 of its drive's, and the earlier one's two show no harm.
 
 | Tried or weighed | Outcome |
 | --- | --- |
