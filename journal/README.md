@@ -90,6 +90,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [changed-tests-again.md](changed-tests-again.md) | The same for the simulator's exceptions, the store's split, the engines' limits and etcd's TLS |
 | [tests-changed-by-the-bug-fixes.md](tests-changed-by-the-bug-fixes.md) | The same for the tests, excuses and promises that the fixes since `217af9ec` changed |
 | [tests-changed-by-the-later-fixes.md](tests-changed-by-the-later-fixes.md) | The same for the fixes since `c9bc7784`, and which older allowances of the checkers the promises give |
+- [tests-changed-by-the-third-fixes.md](tests-changed-by-the-third-fixes.md): the same check of the fixes after those
 | [audit.md](audit.md) | An audit made without the source |
 | [audit-allowances.md](audit-allowances.md) | What the audit no longer excuses |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
@@ -185,6 +186,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
 - [late-news-of-a-restart.md](bugs/late-news-of-a-restart.md): A read did not wait for its only holder, whose restart was not yet known
 - [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements
+- [put-gave-up-before-its-abort.md](bugs/put-gave-up-before-its-abort.md): A put gave up when only a meta server was killed
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
 - [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
 - [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better

@@ -78,9 +78,10 @@ wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question) {
 }
 
 wire::Message AnswerWithdraw(Store& store, const Version& version) {
+  const wire::Answer otherwise = store.KeyOf(version) ? wire::RETRY : wire::MISS;  // An owner will judge it.
   const bool withdrawn = store.WithdrawSealed(version);
   const bool aborted = store.WentUnprepared(version);  // No holder commits unless all have prepared.
-  wire::Message answer = wire::ResponseMessage(withdrawn || aborted ? wire::OK : wire::MISS);
+  wire::Message answer = wire::ResponseMessage(withdrawn || aborted ? wire::OK : otherwise);
   answer.mutable_response()->set_aborted(aborted);
   return answer;
 }

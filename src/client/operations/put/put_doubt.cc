@@ -17,12 +17,16 @@ void PutDoubt::Clear(transfer::ConnectionPool& connections, const std::string& k
                      const std::function<void(Status)>& done) {
   if (stored_)
     return done({Code::kUnavailable, "it was stored, and then removed or evicted before it was complete"});
+  withdrawals_.clear();
+  answered_ = withdrawn_ = 0;
+  undecided_ = false;
   wire::Message question;
   question.mutable_withdraw()->set_key(key);
   wire::SetVersion(question.mutable_withdraw()->mutable_version(), version_);
   const auto answered = [this, done](const wire::Response* response) {
     const bool withdrawn = response != nullptr && response->answer() == wire::OK;
     proven_ |= withdrawn && ((written_once_ && response->aborted()) || ++withdrawn_ == holders_.size());
+    undecided_ |= response != nullptr && response->answer() == wire::RETRY;
     // The others are awaited all the same, or they would keep their replicas until the put's deadline.
     if (++answered_ < holders_.size()) return;
     done(proven_ ? Status()

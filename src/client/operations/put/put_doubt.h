@@ -25,10 +25,12 @@ class PutDoubt {
   bool stored() const { return stored_; }
 
   // Asks every holder to withdraw its replica. `done` is given OK if all have shown that it was never
-  // published there, or one that it was nowhere, and otherwise the error with which the put must end. It may
-  // destroy this, and may run inside the call.
+  // published there, or one that it was nowhere, and otherwise an error, with which the put must end unless
+  // it is `undecided`. It may destroy this, and may run inside the call.
   void Clear(transfer::ConnectionPool& connections, const std::string& key,
              const std::function<void(Status)>& done);
+  // A holder still has its replica, which an owner has yet to commit or to drop.
+  bool undecided() const { return undecided_ && !stored_; }
 
  private:
   const Version version_;
@@ -36,6 +38,7 @@ class PutDoubt {
   std::vector<std::unique_ptr<transfer::NodeRequest>> withdrawals_;
   const bool written_once_;
   bool proven_ = false;
+  bool undecided_ = false;
   size_t answered_ = 0;
   size_t withdrawn_ = 0;
   bool stored_ = false;

@@ -262,6 +262,8 @@ void PutOperation::BeginDoubt() {
 
 void PutOperation::ClearDoubt() {
   doubt_->Clear(io_thread().connections(), key_, [this](Status proof) {
+    if (!proof.ok() && doubt_->undecided())
+      return Pause("its nodes have not heard from the key's new owner", [this] { Place(); });
     if (!proof.ok()) return End(std::move(proof));
     doubt_.reset();
     Place();

@@ -73,7 +73,7 @@ TEST_P(Expiry, AHolderThatWakesServesNothingBeforeItsSweep) {
 
 TEST_P(Expiry, ManyAtOnceAreFreedAndAreReportedAtTheOwnersPace) {
   Begin({.nodes = 1, .metas = 1, .replicas = 1});
-  for (int i = 0; i < 600; ++i) sim->Put(0, std::to_string(i), 1, 30s).ttl = 5s;
+  for (int i = 0; i < 800; ++i) sim->Put(0, std::to_string(i), 1, 30s).ttl = 5s;
   sim->AwaitCalls();
   PutFor(5s);
   Put("stays");

@@ -146,4 +146,16 @@ TEST_P(Story, APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo) {
   EXPECT_TRUE(Put("k").yes);
 }
 
+TEST_P(Story, APutThatTheStandbyMissedWaitsForItsHoldersToHearThatItIsAborted) {
+  Begin();
+  const Call& put = sim->Put(0, "k", 100, 60s);
+  Slow(Owner("k").id(), Standby("k").id(), 100ms);
+  Until([&] { return NodesWith("k", kPrepared).size() == 2; });
+  for (const Program* holder : NodesWith("k", kPrepared)) Slow(Standby("k").id(), holder->id(), 400ms);
+  Cut(Owner("k").id());
+  sim->network().ResetConnections(Owner("k").id(), 100);
+  sim->Kill(Owner("k"), /*lose_power=*/true);
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+}
+
 }  // namespace rangewell::sim

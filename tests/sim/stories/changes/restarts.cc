@@ -218,6 +218,7 @@ TEST_P(Restarts, MemoryThatHasOutlivedAnotherRunBringsNothingBack) {
   holder->ousted = true;  // Another process has passed for its restart, so it may hold its objects.
   sim->Resume(*holder);
   ExpectNeverServed();
+  EXPECT_EQ(sim->violations().first(), "");
   sim.reset();
   Begin();
 }
