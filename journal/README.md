@@ -90,7 +90,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [changed-tests-again.md](changed-tests-again.md) | The same for the simulator's exceptions, the store's split, the engines' limits and etcd's TLS |
 | [tests-changed-by-the-bug-fixes.md](tests-changed-by-the-bug-fixes.md) | The same for the tests, excuses and promises that the fixes since `217af9ec` changed |
 | [tests-changed-by-the-later-fixes.md](tests-changed-by-the-later-fixes.md) | The same for the fixes since `c9bc7784`, and which older allowances of the checkers the promises give |
-- [tests-changed-by-the-third-fixes.md](tests-changed-by-the-third-fixes.md): the same check of the fixes after those
+| [tests-changed-by-the-third-fixes.md](tests-changed-by-the-third-fixes.md) | The same check of the fixes after those |
 | [audit.md](audit.md) | An audit made without the source |
 | [audit-allowances.md](audit-allowances.md) | What the audit no longer excuses |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
