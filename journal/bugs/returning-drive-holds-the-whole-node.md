@@ -23,6 +23,13 @@ A flag on each replica was weighed. It would have to be kept in labels and kept 
 
 **Still open.** A drive whose label already has a hold, from an earlier run or another node, still passes that on to the whole shard: `OneThatWasHeldOnAnotherNodeStillMakesItsNewNodeHold`.
 
+## What a tester of the fix found
+
+- **`217af9ec` served such a drive,** with 7 and 5 dead versions, since its label had no hold. It now gets one last label, with all its leases hidden: `AnOlderReleaseWouldServeNothingOfADriveThatIsHeldWhole`.
+- **One doubted shard held the whole drive,** so 46 objects missed where 1 had. If at most half of the shards are in doubt, the node now takes the drive back, and holds those shards as before, with its other replicas of them: `ADriveThatIsMountedLaterHoldsOnlyTheShardThatChanged`.
+
+The fix also gave seed 10000075 a new run, with a "needless repair". That copy was for a drain which a restart ended 0.2 s later, between two of the checker's looks. The checker now also looks just before a restart.
+
 ## The tests
 
 `OneThatIsInDoubtIsHeldAloneUntilItsWitnessIsBack` and `OrUntilAnOperatorAcceptsTheRiskAndItThenBringsBackNothingRemoved`.

@@ -1234,6 +1234,12 @@ BUGS = [
         "return (other.Has(log.position()) && other.head.forgotten_epoch() == 0) ||",
     ),
     Bug(
+        "disks: an older release serves one that is held whole",
+        "src/node/restart/disk_labels.cc",
+        "HideAllLeases(label);",
+        "",
+    ),
+    Bug(
         "disks: a repaired log believes earlier labels",
         "src/meta/log/recall.cc",
         "log.BarLabelsBefore(oldest_label);",

@@ -165,6 +165,9 @@ bool DiskLabels::HoldThoseInDoubt(const wire::MetaHeartbeat& heartbeat) {
     if (std::cmp_less(news.index(), control->shards_size()))
       doubted.merge(InDoubtAlone(news, control->shards(static_cast<int>(news.index()))));
   }
+  for (const Drive& drive : drives_) {
+    if (drive.held_by_shard) doubted.erase(drive.log);
+  }
   if (doubted.empty()) return false;
 
   for (Drive& drive : drives_) {
@@ -200,7 +203,14 @@ std::set<const storage::DiskLog*> DiskLabels::InDoubtAlone(const wire::ShardNews
 void DiskLabels::HoldInDoubt(Drive& drive, const kept::Control& control) {
   storage::DiskLog& log = *drive.log;
   log.Hold();
-  if (!drive.held) drive.held = Held{LabelFor(log, control)};
+  if (!drive.held) {
+    kept::Control label = LabelFor(log, control);
+    drive.held = Held{label};
+    stand_ins_.Note(label);
+    HideAllLeases(label);
+    last_number_ = std::max(first_number_, last_number_ + 1);
+    disk_.WriteLabel(log, last_number_, EncodeLabelControl(label, log.geometry()));
+  }
   drive.held->in_doubt = true;
   disk_.Withhold(log, drive.held->listings);
   unvouched_.Take(log);
@@ -298,7 +308,11 @@ void DiskLabels::Watch(Drive& drive, Duration still) {
                   drive.held->listings.size(), log.name());
   }
   // Without the ledger, the node could not get back the leases and the votes that it gives up for this.
-  if (!log.stalled() && hooks_.in_touch() && CountShardsInDoubt(drive) == 0) TakeBack(drive);
+  if (log.stalled() || !hooks_.in_touch()) return;
+  const uint32_t doubted = CountShardsInDoubt(drive);
+  if (std::cmp_greater(2 * doubted, drive.held->control.shards_size())) return;
+  drive.held_by_shard = doubted > 0;
+  TakeBack(drive);
 }
 
 // The pool has logged the changes since the drive's label, since that has held its checkpoints back.

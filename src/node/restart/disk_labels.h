@@ -88,7 +88,8 @@ class DiskLabels {
     std::optional<kept::Control> fallback =
         {};  // Durable before that. A scan takes it if the later one rots.
     std::optional<Held> held = {};
-    bool awaited = false;  // As in UnvouchedDrives.
+    bool held_by_shard = false;  // So few are in doubt that the node holds those, and not the drive.
+    bool awaited = false;        // As in UnvouchedDrives.
   };
 
   std::set<const storage::DiskLog*> InDoubtAlone(const wire::ShardNews& news, const kept::Shard& shard) const;

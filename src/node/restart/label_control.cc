@@ -30,13 +30,19 @@ void DropMembers(kept::Shard& shard) {
   shard.mutable_mark()->add_views();
 }
 
+void HideLease(kept::Shard& shard) {
+  if (shard.has_last_lease()) shard.set_allocated_hidden_last_lease(shard.release_last_lease());
+}
+
 }  // namespace
+
+void HideAllLeases(kept::Control& control) { std::ranges::for_each(*control.mutable_shards(), HideLease); }
 
 std::string EncodeLabelControl(kept::Control control, const storage::Geometry& drive) {
   for (kept::Shard& shard : *control.mutable_shards()) {
     shard.mutable_past()->clear_recent();
     if (control.shards_size() > kMostShardsWithHistories) DropHistory(shard);
-    if (shard.has_hold()) shard.set_allocated_hidden_last_lease(shard.release_last_lease());
+    if (shard.has_hold()) HideLease(shard);
   }
   const uint64_t room = drive.label_blocks * storage::kBlockBytes / 8 * 7;  // The rest names replicas.
   for (const auto shorten : {DropOldViews, DropServers, DropHistory, DropMembers}) {

@@ -13,6 +13,8 @@ namespace rangewell::node {
 
 // Marks grow while servers restart, so it leaves out as much of them as the label has no room for.
 std::string EncodeLabelControl(kept::Control control, const storage::Geometry& drive);
+// For a drive that is held as a whole.
+void HideAllLeases(kept::Control& control);
 // An empty one, if it is damaged.
 kept::Control DecodeLabelControl(const std::string& stored);
 

@@ -62,6 +62,27 @@ class StandIn : public Story {
     for (Program& node : sim->nodes()) sim->Start(node);
   }
 
+  // The drive is left out until its node, back under its own ledger, restarts with kept memory.
+  void ChangeWithoutTheDriveAndMountItLater(const io::Callback& change) {
+    BeginWithADisk();
+    sim->Kill(first());
+    first().media.emplace_back().one_write_fails_in = 0;
+    sim->Start(first());
+    sim->RunFor(10s);
+    SwapLedgers();
+    const Medium left_out = first().media[0];
+    first().media.erase(first().media.begin());
+    sim->Start(first());
+    change();
+    SwapLedgers();
+    sim->Start(first());
+    sim->RunFor(20s);
+    sim->StopToRestart(first(), [&](node::KeptMemory&) { first().media.push_back(left_out); });
+    Until([&] { return first().paused(); });
+    sim->Resume(first());
+    sim->RunFor(10s);
+  }
+
   // The latest label, as a release that knows no holds reads it.
   kept::Control StoredLabel() {
     const storage::Geometry geometry = storage::Geometry::For(storage::kMinDriveBytes, /*log_id=*/0);
@@ -97,6 +118,25 @@ class StandIn : public Story {
 };
 
 INSTANTIATE_TEST_SUITE_P(, StandIn, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(StandIn, ADriveThatIsMountedLaterHoldsOnlyTheShardThatChanged) {
+  ChangeWithoutTheDriveAndMountItLater([&] { ChangeTheKey(); });
+  ExpectOnlyItsShardHeld();
+}
+
+TEST_P(StandIn, AnOlderReleaseWouldServeNothingOfADriveThatIsHeldWhole) {
+  ChangeWithoutTheDriveAndMountItLater([&] { ChangeTheKey(), Remove(elsewhere), sim->RunFor(7s); });
+  ASSERT_EQ(first().node->store().disk_counters()->held_drives, 1U);
+  const kept::Control label = StoredLabel();
+  ASSERT_EQ(label.shards_size(), 2);
+  EXPECT_TRUE(std::ranges::none_of(label.shards(), &kept::Shard::has_last_lease));
+  EXPECT_TRUE(Remove(changed).ok() && Remove(elsewhere).ok());
+  if (GetParam() > 2) Restart(first());
+  sim->RunFor(20s);
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  sim->RunFor(10s);
+  EXPECT_CODE(Read(beside, 1, 30s), kOk);
+}
 
 // With the later seeds the drive is back only after the ledger.
 TEST_P(StandIn, ADriveThatWasLeftOutBesideAnotherUndoesNoChange) {
