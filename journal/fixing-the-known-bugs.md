@@ -13,6 +13,9 @@ Testers, all models, had listed about eighty bugs. This is the state of that lis
 | Other promises | Late `put_many`; the replica log's "evicted"; `meta.replicas`; ranges that are iterators; a stray replica | Reads through a failover; puts that give up early; needless repairs; the documents' contradictions | Late calls, and the rest |
 | Tests that can't be trusted | Four of five planted bugs | [The checkers' allowances](tests-changed-by-the-later-fixes.md) | Unsteady tests |
 
+At `0f9f62a7`, 51 of the list's 54 scripts showed no harm. The one for a lost etcd and a lost node gave its 60 misses, as it must until `forget witnesses`. Two were not given the Helm and the older program that they need, and no variant was run.
+What `217af9ec` stored opened whole, after a stop and after a crash.
+
 ## What new testers found
 
 | Testers | Found |
@@ -47,6 +50,7 @@ All are from models.
 - A stopped node that was forgotten after a meta server's restart lost 34 objects in a wipe. Without that restart it lost none. A restore cost 61 on a node that had stopped a second after `forget absent`.
 - A node that was paused for 12 minutes lacked all 57 objects that were checked. No logs were kept, and four repeats passed.
 - With no fault, five calls were *unavailable* well before their deadlines, since their key was being removed.
+- On [80 hosts](six-hundred-machines.md#the-fault-test-on-one-machine), 302 reads failed just after a meta server and etcd's leader lost power. They may have been of absent keys.
 - With 4,096 shards after a wipe, each meta server's restart takes 20 to 30 s.
 - On small drives, labels alone make `status` warn of wear. It seemed not to mention a drive that was missing at an upgrade.
 - By reading: a drain says "empty" while a drive is left out; 32 busy or tiny replicas at the head of `yielding_` may have puts evict copies that a drive has room for; and a request to stop a call may race with `~Client`.

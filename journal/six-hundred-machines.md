@@ -222,3 +222,16 @@ second        150 151 152 153 154
 all reads      57  50  57  56  49
 acknowledged   56  49  56  56  49
 ```
+
+## The fault test on one machine
+
+The test on separate machines stays failed. `bench/machines/faults_on_one.sh` has its planned faults and times, its seed, limits and load for each host, with a network namespace for each machine. The machines share 32 cores, there are three meta servers, and links have no delay.
+
+| Hosts | Build | Outcome |
+| --- | --- | --- |
+| 10, on three busy cores | `3799917c` | The checker passed |
+| 110 | `0f9f62a7` | **No result.** Every generator's set-up ran past the start, which was 40 s ahead. I guessed that making the workload took too long, and allowed more time. But with 80 that took 2 s, so the cause is not known |
+| 80, which used half of the cores | `0f9f62a7` | The checker passed: no wrong byte, forbidden miss or late call in 526,291 reads and 26,504 puts |
+
+With 80, no read failed before the cut. Reads failed during it and for 3 s after it, 4,334 of 18,101 in the whole run on hosts that were never cut off. In the 4 s after the servers' power loss, 302 failed, which was not traced. None did afterwards.
+So the 20 s of failures on 487 hosts did not show here. The report is `bench/results/80-hosts-on-one-machine-0f9f62a7.json`, with only the first three of its warnings of a stalled machine.

@@ -69,7 +69,7 @@ for ((i = 0; i < hosts; i++)); do
   sleep "$(awk "BEGIN { print 10 / $hosts }")"
 done
 
-start=$((EPOCHSECONDS + 40))
+start=$((EPOCHSECONDS + 40 + hosts * hosts / 200)) # Each generator first makes the whole workload.
 generators=()
 for ((i = 0; i < hosts; i++)); do
   on 10.9.1.$i unshare --uts sh -c "hostname host-$i && exec \"\$@\"" - \

@@ -9,3 +9,4 @@
 **The fix.** A node that still has the replica answers "retry", and the writer asks the owner and the holders again.
 
 **The test.** `APutThatTheStandbyMissedWaitsForItsHoldersToHearThatItIsAborted` failed on 8 seeds of 8 before. My first story let the standby hear of the put, and passed without the fix.
+The tester's script now shows no harm.
