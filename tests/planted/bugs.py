@@ -309,8 +309,8 @@ BUGS = [
     Bug(
         "an early acknowledgement, although the replicas were never there at one time",
         "src/meta/index/puts.cc",
-        "committed&& slow ?",
-        "committed && slow && false ?",
+        "committed && put->holders.size() > 1",
+        "false",
     ),
     Bug(
         "a twin: any process under a node's address is taken for its restart",

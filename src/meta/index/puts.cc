@@ -15,9 +15,6 @@ constexpr Duration kNodesKnownAfter = 1s;
 // A writer that is in doubt asks within seconds, and a failure aborts only the puts that are under way.
 constexpr size_t kAbortsRemembered = 256;
 
-// While one holder is this slow to commit, another may lose power unnoticed. So all are then asked again.
-constexpr Duration kConfirmCommitsAfter = 50ms;
-
 // An expiry that was only prepared is a multiple of this, and no other is. Replicas carry it unchanged, so
 // any later owner can tell.
 constexpr uint64_t kPreparedExpiryStep = 64;
@@ -304,9 +301,9 @@ void Puts::CommitAll(const PutPtr& put) {
         copy.state == Copy::kAway && std::ranges::count(put->holders, copy.node) == 0;
     if (of_older_version) catalog_.Set(*entry, copy.node, Copy::kGone);
   }
-  const auto count = WhenAll(put->holders.size(), [this, put, began = services_.loop.Now()](bool committed) {
-    const bool slow = put->holders.size() > 1 && services_.loop.Now() > began + kConfirmCommitsAfter;
-    committed&& slow ? ConfirmAll(put) : GoLive(put, committed);
+  const auto count = WhenAll(put->holders.size(), [this, put](bool committed) {
+    if (committed && put->holders.size() > 1) return ConfirmAll(put);
+    GoLive(put, committed);
   });
   wire::Message order;
   *order.mutable_order() = Catalog::OrderFor(wire::Order::COMMIT, *entry);

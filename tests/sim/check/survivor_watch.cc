@@ -11,8 +11,6 @@ using Event = node::ReplicaEvent;
 constexpr Duration kLongTrouble = 5s;
 // How far back such trouble can lie, and still be the reason for a miss.
 constexpr Duration kLately = 18s;
-// An owner asks the holders again if their commits took over 50 ms, on a clock that may be slow.
-constexpr Duration kQuickCommits = 55ms;
 
 }  // namespace
 
@@ -72,11 +70,7 @@ void SurvivorWatch::Killed(Program& node) {
 
 void SurvivorWatch::Observe(Program& node, const Event& event) {
   std::vector<Replica>& replicas = replicas_[event.version];
-  if (event.kind == Event::kPublished) {
-    const auto sealed = sealed_.extract({node.process, event.version});
-    const Instant complete = std::max(sealed ? sealed.mapped() : pool_.now(), pool_.now() - kQuickCommits);
-    return replicas.push_back({&node, node.first_process, complete, pool_.now()});
-  }
+  if (event.kind == Event::kPublished) return replicas.push_back({&node, node.first_process, pool_.now()});
   Replica& gone = *std::ranges::find(replicas.rbegin(), replicas.rend(), &node, &Replica::node);
   gone.until = pool_.now();
   const auto key = KeyIn(kNamespace, event.key);
@@ -101,7 +95,7 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
                   tenure.key, ToString(trouble));
 }
 
-// At one time, every replica was readable, or complete and within a quick round of commits of that.
+// At one time, every replica was readable.
 void SurvivorWatch::CheckAcknowledgement(const Call& put) {
   const Tenure* tenure = history_.TenureOf(put);
   if (tenure == nullptr) return;
@@ -109,7 +103,7 @@ void SurvivorWatch::CheckAcknowledgement(const Call& put) {
   for (const Replica& one : replicas_[tenure->version]) {
     std::set<std::string> domains;
     for (const Replica& other : replicas_[tenure->version]) {
-      if (other.complete <= one.complete && one.complete <= other.until) domains.insert(other.node->domain);
+      if (other.from <= one.from && one.from <= other.until) domains.insert(other.node->domain);
     }
     at_once = std::max(at_once, domains.size());
   }

@@ -22,7 +22,6 @@ class SurvivorWatch {
       : pool_(pool), history_(history), violations_(violations) {}
 
   void Poll();
-  void Sealed(const Program& node, const Version& version) { sealed_[{node.process, version}] = pool_.now(); }
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
   void Ended(const Call& call);
@@ -37,8 +36,7 @@ class SurvivorWatch {
   struct Replica {
     Program* node;
     const Process* process;
-    Instant complete;  // From when it counts for its put.
-    Instant from;      // When it became readable.
+    Instant from;  // When it became readable.
     Instant until = kForever;
     Instant doubted_until = -kForever;  // At the latest.
   };
@@ -54,7 +52,6 @@ class SurvivorWatch {
   History& history_;
   Violations& violations_;
   std::map<Version, std::vector<Replica>> replicas_;
-  std::map<std::pair<const Process*, Version>, Instant> sealed_;
   std::map<int, std::vector<Instant>> troubles_;  // The polls at which each node was paused or cut off.
   const Program* only_victim_ = nullptr;
 };

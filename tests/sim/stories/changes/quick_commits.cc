@@ -1,10 +1,10 @@
-// An owner asks a put's holders a second time only if their commits were slow.
+// An owner asks a put's holders a second time however quick their commits were.
 #include "stories/story.h"
 
 namespace rangewell::sim {
 
-// A known issue. Both replicas were complete together, and each was readable, but not at one time.
-TEST_P(Story, APutIsStillTrueIfOneHolderDiesJustBeforeTheOtherCommits) {
+// The first two replicas were complete together, and each was readable, but not at one time.
+TEST_P(Story, APutReplacesAHolderThatDiesJustBeforeTheOtherCommits) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 30s);
   UntilDecided("k");
@@ -15,7 +15,7 @@ TEST_P(Story, APutIsStillTrueIfOneHolderDiesJustBeforeTheOtherCommits) {
   sim->RunFor(10ms);
   sim->Resume(late);
   EXPECT_TRUE(sim->Await(put).yes);
-  EXPECT_EQ(Holders("k").size(), 1U);
+  EXPECT_EQ(Holders("k").size(), 2U);
 }
 
 }  // namespace rangewell::sim
