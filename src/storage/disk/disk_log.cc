@@ -15,6 +15,8 @@ constexpr size_t kMaxWritesAtOnce = 4;
 constexpr Duration kSpentFor = 10s;
 // A block is bad if its write has failed so often, on a drive that takes labels.
 constexpr int kFailuresOfABadBlock = 3;
+// Every save waits behind these reads, so they cannot be tried for as long as a reader's.
+constexpr int kTriesToMove = 3;
 
 // Copies blocks of an object as the format has them.
 void CopyBlocks(const StoredObject& object, uint64_t first, Buffer into) {
@@ -204,8 +206,9 @@ void DiskLog::ReadToMove(const DiskCopy& from, uint64_t first, Buffer into, Writ
     const uint64_t skipped = std::min<uint64_t>(first, blocks);
     const size_t bytes = std::min<uint64_t>(into.size(), (blocks - skipped) * kBlockBytes);
     if (bytes > 0)
-      write.reads.push_back(
-          {Drive::Transfer::kRead, geometry_.OffsetOf(sequence, block + skipped), into.first(bytes)});
+      write.reads.emplace_back(
+          current_, Drive::Transfer{Drive::Transfer::kRead, geometry_.OffsetOf(sequence, block + skipped),
+                                    into.first(bytes)});
     counters_.bytes_read += bytes;
     first -= skipped;
     into = into.subspan(bytes);
@@ -352,8 +355,24 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
     Pump();
   });
   if (write->reads.empty()) return drive_->Submit(std::move(transfers), end);
-  drive_->Submit(write->reads, [this, transfers, end](int error) {
-    error != 0 ? end(error) : drive_->Submit(transfers, end);
+  const auto left = std::make_shared<size_t>(write->reads.size());
+  for (const auto& [saving, read] : write->reads) {
+    SubmitMoveRead(saving, read, kTriesToMove, [this, left, transfers, end] {
+      if (--*left == 0) drive_->Submit(transfers, end);
+    });
+  }
+}
+
+// One that fails costs only its own object's move. `then` has the buffer.
+void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
+                             const std::function<void()>& then) {
+  drive_->Submit({read}, [this, saving, read, tries, then](int error) {
+    if (error == 0) return then();
+    ++counters_.errors;
+    if (tries > 1) return SubmitMoveRead(saving, read, tries - 1, then);
+    saving->failed = true;
+    std::ranges::fill(read.bytes, std::byte{});
+    then();
   });
 }
 

@@ -133,9 +133,10 @@ class DiskLog {
     BlockBuffer buffer;
     size_t blocks = 0;
     std::vector<std::pair<std::shared_ptr<Saving>, bool>> objects = {};  // And whether each ends here.
-    std::vector<Drive::Transfer> reads = {};  // They fill parts of the buffer first.
-    std::optional<int> error = {};            // Once it has ended.
-    Drive::Done then = {};                    // Once those before it have too.
+    // They fill parts of the buffer first.
+    std::vector<std::pair<std::shared_ptr<Saving>, Drive::Transfer>> reads = {};
+    std::optional<int> error = {};  // Once it has ended.
+    Drive::Done then = {};          // Once those before it have too.
   };
 
   struct QueuedRead {
@@ -167,6 +168,8 @@ class DiskLog {
   Drive::Done Awaited(Drive::Done done);
   void NoteWriteError(int error);
   void Submit(const std::shared_ptr<Write>& write);
+  void SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
+                      const std::function<void()>& then);
   void Retire();
   bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
   void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,

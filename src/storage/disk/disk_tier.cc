@@ -279,6 +279,8 @@ void DiskTier::NoteUse(const Replica& replica) {
   drive.largest_used = std::max(drive.used.empty() ? 0 : drive.largest_used, replica.size);
   drive.used.emplace(copy->fragments.front().sequence, replica.version);
   drive.used_ids.Add(copy->id);
+  auto& share = drive.shares.at(replica.mark()).entries;
+  share.splice(share.end(), share, share.iterator_to(entries_.at(replica.version)));
 }
 
 // A move overwrites other copies early, so only a save sets moves off. A drive that cannot keep up gives them

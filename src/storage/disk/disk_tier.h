@@ -86,7 +86,7 @@ class DiskTier {
   Replica* OldestOutgoing(uint64_t mark, absl::FunctionRef<bool(const Replica&)> must_stay) const;
   // The replica whose copy will be overwritten first on that drive, or null.
   Replica* OldestOn(const DiskLog* log) const;
-  // For when the heap is full, so there must be a copy. On the drive that has most, it is the oldest of the
+  // For when the heap is full, so there must be a copy. On the drive that has most, it is the idlest of the
   // namespace whose records are furthest over what its bytes there entitle it to.
   Replica& NextToLoseItsRecord() const;
   // Whether the copy lies in the oldest 1/`one_in` of a full drive.
@@ -140,7 +140,7 @@ class DiskTier {
     Amount amount;
   };
   struct Share {
-    ListBy<&Entry::in_share> entries;  // The oldest first.
+    ListBy<&Entry::in_share> entries;  // The least recently saved or used first.
     int64_t excess = 0;
   };
   struct OnDrive {

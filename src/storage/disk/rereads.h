@@ -1,6 +1,6 @@
-// Tells a bad block from a drive that fails for a while. A read that has failed is tried again and again,
-// each time beside a read of the drive's labels. It is given up only if it goes on failing while those can be
-// read.
+// Tells a bad block from a drive that fails for a while. Each transfer of a read that has failed is tried
+// until it succeeds, each time beside a read of the drive's labels. The read is given up only if one transfer
+// goes on failing while those can be read.
 #pragma once
 
 #include <functional>
@@ -25,17 +25,20 @@ class Rereads {
 
  private:
   struct Read {
-    std::vector<Drive::Transfer> transfers;
+    std::vector<Drive::Transfer> transfers;  // Those that have yet to succeed.
     Drive::Done done;
     int failures = 0;
+    int error = 0;
   };
+  using Reads = std::vector<std::shared_ptr<Read>>;
 
   void Probe(int slot, std::function<void(bool)> then);
-  void EndRound(std::vector<std::pair<Read, int>> failed);
+  void Retry(const std::shared_ptr<Read>& read, const std::function<void()>& then);
+  void EndRound(Reads failed);
 
   Drive& drive_;
   const std::function<void()> answered_;
-  std::vector<Read> waiting_;
+  Reads waiting_;
   bool in_round_ = false;
 };
 

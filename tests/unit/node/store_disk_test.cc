@@ -678,6 +678,69 @@ TEST_F(StoreWithDisk, ABadBlockOfADriveThatOtherwiseReadsCostsOnlyWhatLiesInIt) 
   EXPECT_TRUE(!Has(0) && Saved().size() == saved.size() - 1);
 }
 
+TEST_F(StoreWithDisk, ADriveThatFailsReadsAtRandomLosesNoObject) {
+  Start(16 * kMiB, 64 * kMiB);
+  PushOut(Put(4 * kMiB));
+  std::vector<Extent> ranges(80);
+  for (size_t i = 0; i < ranges.size(); ++i) ranges[i] = {i * 50'000, 1000};
+  drives_[0]->fails_read = [&](uint64_t offset) { return offset >= OffsetOf(0) && random_() % 2 == 0; };
+  EXPECT_FALSE(ReadFromDisk(0, ranges));
+  Tick(2 * storage::Rereads::kRoundsToGiveUp);
+  drives_[0]->fails_read = {};
+  EXPECT_TRUE(ReadFromDisk(0, ranges));
+}
+
+TEST_F(StoreWithDisk, WhenRecordsFillTheirAllowanceThoseOfUnusedObjectsGoFirst) {
+  Start(4 * kMiB, 512 * kMiB);
+  const std::string attributes(12'000, 'a');
+  PushOut(Put(kSize, attributes));
+  while (store_->stats().disk_evictions < 100) {
+    if (Put(kSize, attributes) % 500 == 0) store_->Open(VersionFor(0), Store::kRead);
+    now_ += 1s;
+  }
+  ASSERT_TRUE(ReadFromDisk(0));
+  EXPECT_FALSE(storage::DiskTier::IsNearItsEnd(*OnDisk(0), 8));
+  EXPECT_EQ(OnDisk(0)->fragments.front().sequence, 0);  // It was not moved.
+}
+
+// Objects 30 to 59 have been read, and are about to be carried on.
+class StoreWithMovesDue : public StoreWithDisk {
+ protected:
+  StoreWithMovesDue() {
+    Start(4 * kMiB, 32 * kMiB);
+    while (puts_ < 280) Put();
+    for (uint64_t i = 30; i < 60; ++i) store_->Open(VersionFor(i), Store::kRead);
+  }
+
+  std::vector<uint64_t> LostWhenTheLogComesRound() {
+    while (puts_ < 440) Put();
+    EXPECT_FALSE(Has(61));
+    EXPECT_EQ(store_->stats().evictions, store_->stats().disk_evictions);
+    std::vector<uint64_t> lost;
+    for (uint64_t i = 30; i < 60; ++i) {
+      if (!ReadFromDisk(i)) lost.push_back(i);
+    }
+    return lost;
+  }
+};
+
+TEST_F(StoreWithMovesDue, ABadBlockCostsOnlyItsObject) {
+  drives_[0]->bad_byte = OffsetOf(45);
+  const uint64_t errors = store_->disk()->tier().counters().errors;
+  while (store_->disk()->tier().counters().errors == errors) Put();
+  drives_[0]->bad_byte = UINT64_MAX;  // A drive replaces a bad block when it is written.
+  EXPECT_EQ(LostWhenTheLogComesRound(), std::vector<uint64_t>{45});
+}
+
+TEST_F(StoreWithMovesDue, AReadThatFailsOnceCostsNothing) {
+  bool failed = false;
+  drives_[0]->fails_read = [&, bad = OffsetOf(45)](uint64_t offset) {
+    return offset == bad && !std::exchange(failed, true);
+  };
+  EXPECT_EQ(LostWhenTheLogComesRound(), std::vector<uint64_t>{});
+  EXPECT_TRUE(failed);
+}
+
 class StoreWithBadBlock : public StoreWithDisk {
  protected:
   StoreWithBadBlock() {

@@ -34,6 +34,7 @@ class FakeDrive final : public Drive {
       const Buffer place = Buffer(bytes).subspan(offset, memory.size());
       error = direction == Transfer::kRead ? read_error : write_error;
       if (direction == Transfer::kRead && bad_byte - offset < memory.size()) return done(EIO);
+      if (direction == Transfer::kRead && fails_read && fails_read(offset)) return done(EIO);
       if (direction == Transfer::kWrite && unwritable.first < offset + memory.size() &&
           offset < unwritable.second)
         return done(EIO);
@@ -51,6 +52,7 @@ class FakeDrive final : public Drive {
   uint64_t bad_byte = UINT64_MAX;            // A read of its block fails.
   std::pair<uint64_t, uint64_t> unwritable;  // The bytes from the first up to the second.
   bool loses_writes = false;
+  std::function<bool(uint64_t offset)> fails_read;
 };
 
 }  // namespace rangewell::storage

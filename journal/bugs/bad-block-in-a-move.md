@@ -1,0 +1,11 @@
+# One unreadable block in a move cost hundreds of objects
+
+**Who found it.** A tester of the core, a model, on `c08c5657`.
+
+**How it showed.** Reads of one block failed, and no write did. The node logged that it could not write, and evicted 728 objects unsaved in the next 10 s. Ten of 59 sound neighbours that had been read were overwritten too.
+
+**The cause.** The error of a move's read was taken for that of its write. That rested the drive, and failed every object in the same megabyte.
+
+**The fix.** Each read of a move is submitted by itself, and tried three times. If it still fails, only its own object is not carried on. It stays readable in its old place until the log reaches that.
+
+**The test.** `ABadBlockCostsOnlyItsObject` and `AReadThatFailsOnceCostsNothing`. Both failed without the fix.
