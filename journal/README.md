@@ -91,6 +91,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [tests-changed-by-the-bug-fixes.md](tests-changed-by-the-bug-fixes.md) | The same for the tests, excuses and promises that the fixes since `217af9ec` changed |
 | [tests-changed-by-the-later-fixes.md](tests-changed-by-the-later-fixes.md) | The same for the fixes since `c9bc7784`, and which older allowances of the checkers the promises give |
 | [tests-changed-by-the-third-fixes.md](tests-changed-by-the-third-fixes.md) | The same check of the fixes after those |
+| [tests-changed-by-the-last-fixes.md](tests-changed-by-the-last-fixes.md) | Two tests that lost assertions, and two sentences of `SECURITY.md` |
 | [audit.md](audit.md) | An audit made without the source |
 | [audit-allowances.md](audit-allowances.md) | What the audit no longer excuses |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
@@ -101,7 +102,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Measuring | |
 | --- | --- |
 | [baseline.md](baseline.md) | What later versions are compared with |
-| [outcome.md](outcome.md) | Each target of 0.2.0 beside its figure, the open bugs, and what to redesign next |
+| [outcome.md](outcome.md) | A verdict on each known bug, seed and lead of `217af9ec` |
+| [outcome-of-0.2.0.md](outcome-of-0.2.0.md) | Each target of 0.2.0 beside its figure, the open bugs, and what to redesign next |
 | [fixing-the-known-bugs.md](fixing-the-known-bugs.md) | Which bugs of `217af9ec` are fixed, what testers found since, and what has not been tried |
 | [final-figures.md](final-figures.md) | Every run behind the figures of 0.2.0, with those that failed |
 | [earlier-performance.md](earlier-performance.md), [earlier-scaling.md](earlier-scaling.md) | The figures that the manual gave before those runs |
@@ -251,6 +253,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
 - [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): A passing error closed a SQLite ledger for good, or cost it rows
+- [failed-thread-start-in-a-lookup.md](bugs/failed-thread-start-in-a-lookup.md): A thread that could not start might have ended the failover between etcd's members
 - [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart

@@ -1,87 +1,187 @@
-# The outcome of 0.2.0
+# The outcome of the bug fixes since `217af9ec`
 
-**The features are built, and most targets for speed are missed.** No run returned a wrong byte. The p99 did not hold on 487 separate machines, and 600 could not be had.
-Nothing has run on a GPU, since none was ever free.
+**Most of the listed bugs are fixed, but the pool can still lose objects and answer wrongly, and every tester found more.** The [README](../README.md#known-issues) has what is open. [outcome-of-0.2.0.md](outcome-of-0.2.0.md) has the earlier work.
 
-## Each target beside its figure
+Testers, all models, made the numbered list. A model that wrote none of the code wrote these verdicts, and ran nothing.
+It read each entry and the known issues, and checked that the tests which they name exist. It read the assertions of only a few. That a test failed before its fix is its entry's word.
 
-A range is three runs, and a single figure is one. [docs/performance.md](../docs/performance.md) and [docs/scaling.md](../docs/scaling.md) have every lesser target, and [final-figures.md](final-figures.md) every run.
-The figures come from `cf6c2b8b`, `0f8670ea` and `f5174630`, and not from one final commit. Only the last has the final code.
-
-| Scenario | Target | Measured | |
-| --- | --- | --- | --- |
-| [600 machines](six-hundred-machines.md) | p99 of 50 ms, and 0.1% fail | 61 ms and 0.26% on 487. 50 ms is passed at 0.85 times the load, not 1.5 | **missed** |
-| Their fault test | The checker passes | 1 and 3 late reads in 4 million. It took over fewer shards than the test on 192 | **failed twice** |
-| `kestrel` | p99 of 17 ms | 18.3 to 18.6, from 19.0 to 19.5 | **missed** |
-| The peak | 45 ms, and 50 after a kill | 48 to 53, and 55 to 68 | **missed** |
-| `full` | CPU of 1.05 times the floor's, and half the peers' | 1.08 to 1.13, and 0.58. It fell from 1.3 s/GB to 0.8 | **missed** |
-| `storm` | 0.9 of the floor's rate | 0.74 to 0.75. It rose from 18,000 reads/s to 25,000 | **missed** |
-| `single` | Half the floor's p50 | 0.46 and 0.56 | **missed** |
-| `slice` | p99 of 35 ms | 41 to 46, from 176 to 220 | **missed** |
-| With TLS, or at twice the rate | No failure | 20% and 33% fail | **missed** |
-| `cold`, `write` | CPU of 1.2 times the floor's | 1.84 and 1.89 | **missed** |
-| `local` | 0.5 and 0.7 of the CPU of sockets | 0.66 for reads, 0.69 for puts | **missed**, met |
-| `fleet` | 0.1% fail | 55% | **missed** |
-| `starved` | 55% served | 9%, with 230 late calls | **missed** |
-| `overload`, and with `--puts` | Goodput of 0.9 | 1.02, and 0.81 | met, **missed** |
-| `mixed` | Small reads slow by 5 times | 6.3, and 7.2 with chains | **missed** |
-| `failover` | No failure, puts in 3 s, repairs in 15 | One, 2.5 s, 18.9 s | **missed** but for puts |
-| `crowd`, `zones`, `limp` | No worse | Not run beside 0.1.0. The first two look worse | **not shown** |
-| `lookups` | 100,000 a core-second, scaling by 3.2 | 102,900, and 2.65 | met, **missed** |
-| `chat` | Hits of 1.3 and 1.8 times an LRU's; p99 within its aim | 1.33 and 1.81; 1.2 and 4.0 times the aim | met; **missed** |
-| `many` | 30,000 puts/s at 5 and 30 million objects | At 5 million, 48% of puts and 31% of reads fail. 30 million never ran | **missed** |
-| `outage` | Reads outlast etcd | None failed, with a p99 of 17 ms | met |
-| `rack` | 0.05% of survivors' reads fail | 1.9% and 0.16%, on a busy host | **missed** |
-| `wide` | 0.1 core for a meta server, and no failure | 0.39, and 80% fail | **missed** |
-| `upgrade` | 99.9% kept, away for 5 s | All, 0.24 s | met |
-| `disk` | 0.9 of `fio`; memory's p99 grows by 1.25 | 3.2 GB/s, above a slow run of `fio`; 2.4 | met; **missed** |
-| `chat --disk 10` | 0.9 of an unbounded cache's hits | 0.988, and 0.895 for agents | met, **missed** |
-| [Engines](../docs/engines.md#measurements), on an earlier build | A hit in half a peer's time; a miss costs 3% | 0.78 of Mooncake's; 6% | **missed** |
-| The control plane | Smaller | `src/meta` grew from 7,900 lines to 10,800 | **missed** |
-| [CI](ci.md#what-the-rounds-take) | 20 minutes | See there | **missed** |
-
-Three things that were asked for are not in the product. Puts are [not forwarded](put-paths.md) by the writer's node, and do not use the transports' seam. There are still two HTTP clients and two resolvers. `bench/` still starts pools in several ways.
-The disks were never compared with Mooncake's SSD offload.
-
-## The last checks
-
-| Check | Result |
+| Verdict | Meaning |
 | --- | --- |
-| [The audit](../tests/audit/results/) | 5 of 167 scenarios failed at `0f8670ea`. On the final code 52 ran, and 2 failed. None got a wrong byte or a dead version |
-| [Seeds](seeds.md#the-long-run) | 17 of 134,600 failed. 90,400 were ordinary ones, of the 150,000 that were wanted |
-| [Planted bugs](seeds.md#the-planted-bugs) | 118 of 123 were caught. One of the five is a read that goes on receiving after its call |
-| [Fuzzing](seeds.md#fuzzing) | One finding, which is fixed. It ran before the last fixes |
-| `chaos --disks` | Passed for 30 minutes at `0f8670ea`, at a sixteenth of its load |
-| [A bare Debian](bare-debian.md) | The wheel works. The README lacked two steps. A build from source was stopped a third of the way |
+| Fixed | The listed case no longer happens, and a test guards it |
+| Fixed in part | Some of it still happens |
+| Impossible | The entry shows two runs that look alike and need different answers |
+| Tried | A fix was built, and failed or was undone |
+| Not reached | Nothing was built. Options on paper are no attempt |
 
-## Open bugs
+The last column has what is left, with its own verdict and the test that shows it. There, tests in `CamelCase` assert today's behaviour, and those named `test_...` are expected to fail.
 
-The [README](../README.md#known-issues) lists those that lose objects or answer wrongly:
+## 1. Wrong answers
 
-- A removed object can come back after mishaps of the ledger. Two such cases cannot be won, and a third could be.
-- A sound disk is emptied once its node has run without it for 15 s.
-- An object expired 81 ms early in one seed.
-- An engine gives wrong tokens if its weights change by a road that the connector cannot see.
+| | Bug | Verdict | What is left |
+| --- | --- | --- | --- |
+| 1.1 | [Servers see a node at two source addresses](bugs/two-source-addresses.md) | Fixed | The fix lets [a cloned machine](identity.md) pass for a restart: `ButItStillDoesNotIfTheOriginalsStreamWasReset` |
+| 1.2 | [Blocks that were never computed are saved](bugs/never-computed-blocks-saved.md) | Fixed | |
+| 1.3 | [A decoder saves other weights' state](bugs/decoder-saved-others-state.md) | Fixed | |
+| 1.4 | [A disk is believed for its label's number](bugs/disk-known-by-a-counter.md) | Fixed | |
+| 1.5 | [Dead versions after going back to 0.1.0](bugs/going-back-a-release.md) | Fixed | An old server that runs for under 2 s can go unnoticed. No test |
+| 1.6 | [A `ttl` runs before the commit](bugs/ttl-began-before-the-commit.md) | Fixed | Some such puts now fail: `APutWhoseDateNobodyKnowsIsNotAcknowledged` |
+| 1.7 | [A node expires an object early](bugs/expired-early-after-a-silence.md) | Fixed | |
+| 1.8 | [A listing lacks objects whose removes failed](bugs/listing-guessed-at-a-remove.md) | Fixed | |
+| 1.9 | [A stopping node causes false misses](bugs/labels-in-reverse.md) | Fixed | |
+| 1.10 | [A one-token answer shows its stop token](bugs/stop-token-shown.md) | Fixed | |
+| 1.11 | Weights differ unseen, by [a further file](bugs/weights-named-in-part.md) or by [code that writes to them](bugs/weights-changed-unseen.md) | Fixed in part | The code is impossible: `test_so_is_code_that_finds_the_weights_without_asking_the_worker`. Weights outside a model's tensors were not reached: `test_so_is_one_that_it_keeps_anywhere_else` |
+| 1.12 | [A remove says *false* after a cold takeover](bugs/remove-says-false-for-a-silent-holder.md) | Impossible, within the promised 11 s | Only the documents changed. `ARemoveSaysFalseOfASilentHoldersObjectOnlyIfAStatAndAListingLackItToo` |
 
-[docs/known-issues.md](../docs/known-issues.md) has all the others. Many have no test. Two results could hide a loss, since those scenarios keep no record: 11 failed reads in `cold`, and the misses in an overloaded `slice`.
-The long run of seeds found one more loss in the newest code, and the last tester two. All three are fixed. Expect more, above all where disks, drains and quotas meet.
+## 2. Objects lost in plain use
 
-## What limits the p99
+| | Bug | Verdict | What is left |
+| --- | --- | --- | --- |
+| 2.1 | [Drains, repairs and reads make a quota evict](bugs/copies-counted-against-a-quota.md) | Fixed | The fix lets a namespace [exceed its quota](quotas-and-disks.md#the-price). That was [tried](bugs/tighter-quotas-evicted.md): `ADrainEvictsNothingAndNorDoesARestartAfterIt` |
+| 2.2 | [Copies evict when the disk's records are full](bugs/drain-filled-the-disk-records.md) | Fixed | |
+| 2.3 | [A drain overwrites a full drive](bugs/drain-overwrote-a-full-drive.md) | Fixed | |
+| 2.4 | [Kept memory is dropped for a stale run](bugs/kept-memory-of-a-stale-run.md) | Fixed | |
+| 2.5 | [A crash loses objects just carried on](bugs/moved-before-a-label.md) | Fixed | |
+| 2.6 | [A stop runs out of descriptors](bugs/stop-ran-out-of-descriptors.md) | Fixed | |
+| 2.7 | [A stop outgrows the memory limit](bugs/stop-needed-memory-twice.md) | Fixed | |
+| 2.8 | [A restart evicts within a quota](bugs/outgoing-replicas-not-counted.md) | Fixed | |
+| 2.9 | [`up` deletes a crashed pool](bugs/up-deleted-a-crashed-pool.md) | Fixed | |
+| 2.10 | [`up` and `token` overwrite keys](bugs/up-and-token-overwrote-keys.md) | Fixed | |
+| 2.11 | [`down` stops another folder's pool](bugs/down-went-by-spelling.md) | Fixed | |
+| 2.12 | [Spares are shed for a keeper whose drive failed](bugs/keeper-with-a-failed-drive.md) | Fixed | An idle drive's failure [takes up to 7 s to notice](bugs/keeper-vouched-for-a-hung-drive.md). No test |
+| 2.13 | [A repair takes a cut-off keeper's spare](bugs/keeper-cut-off-from-the-meta-servers.md) | Fixed in part | A window of 1 s: `ARepairStillTakesASpareWhoseKeeperHasOnlyJustBeenCutOff`. Puts shed as before |
+| 2.14 | [A busy relay costs last copies](bugs/busy-relay-cost-last-copies.md) | Fixed | A put still evicts after waiting 200 ms. No test |
+| 2.15 | [Read objects are overwritten on an idle drive](bugs/read-objects-overwritten.md) | Fixed | |
+| 2.16 | [A restart forgets uses and ages on disk](bugs/read-objects-overwritten.md) | Fixed in part | Ages are lost without kept memory. Not reached, no test |
+| 2.17 | [Objects with attributes never reach the disk](bugs/attributes-never-reached-the-disk.md) | Fixed in part | They leave a drive a little too soon. No test |
+| 2.18 | [Concurrent puts evict a small tenant](bugs/flood-evicts-a-small-tenant.md) | Fixed | One huge put still does. Tried: `ALonePutOfMostOfTheNodeIsStillTaken` |
+| 2.19 | [Less memory drops the newest objects](bugs/less-memory-dropped-the-newest.md) | Fixed | |
+| 2.20 | [Copies stop beside empty drives](bugs/no-copies-onto-empty-drives.md) | Fixed | |
+| 2.21 | [A lost replica is never rebuilt](bugs/failures-taken-for-evictions.md) | Fixed | [A later find](bugs/many-losses-pass-for-evictions.md) leaves one case. No test |
+| 2.22 | [A namespace stays at four times its quota](bugs/outgoing-replicas-not-counted.md) | Fixed | See 2.1 |
+| 2.23 | [A small drive rewrites itself](bugs/small-drive-rewrote-itself.md) | Fixed | |
+| 2.24 | [Two changes of holders cost a replica](bugs/successor-told-too-soon.md) | Fixed | |
+| 2.25 | [A last copy is dropped for no reason](bugs/saved-after-the-last-label.md) | Fixed | |
+| 2.26 | [New objects are evicted ahead of old ones](bugs/new-objects-evicted-first.md) | Fixed in part | `ANewObjectStillGoesFirstIfAllOthersAreBeingRead`. Placing puts where idle objects are was not reached. A small, hot `slice` [still fails 5 to 6% of reads](bugs/evicted-in-mid-read.md) |
 
-- **While processors are free, the reader's link does.** At peak it is 72% full both ways, and the reads alone would give 24 ms. [Puts add the most](where-the-peak-goes.md), and then requests that wait behind data.
-- **On small machines, processor time does.** A small read costs about 480 µs, where a bare program takes 160. That is why `fleet` and `starved` collapse on 32 cores.
-- **On 487 machines,** the meta servers' machines were saturated, and 85% of the failures came from the 24 hosts that their neighbours starved. We cannot say what the pool's size adds.
+## 3. Doubt ends in a dead version or a loss
 
-## What limits the hit rate
+| | Bug | Verdict | What is left |
+| --- | --- | --- | --- |
+| 3.1 | [A wrong date and a restore undo changes](bugs/wrong-date-undoes-changes.md) | Fixed in part | After 272 takeovers: `AForkIsStillMissedOnceTheHistoryHasOverflowed` |
+| 3.2 | [A noticed wipe undoes removes](bugs/noticed-wipe-undoes-removes.md) | Fixed in part | [Impossible](doubt.md#what-is-left) without holding sound objects: `AWipeStillUndoesARemoveThatOnlyANewcomerWitnessed`. The fix can need an operator: `AHolderServesNewObjectsAndAnOperatorCanHaveItServeTheOld` |
+| 3.3 | So do [three mishaps](bugs/sync-forgotten-by-a-restore.md), or [two copies of a ledger](bugs/split-by-a-moved-ledger.md) | Fixed in part | The mishaps are fixed. Two copies, or a restore with no witness left, are [impossible](doubt.md#what-is-left): `ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger`, `ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone`. Not reached, no test: [a wrong ledger in a partition](bugs/a-wrong-ledger-took-the-pool.md), [a client that first hears the wrong pool](bugs/client-joined-the-wrong-pool.md), and retesting [a stranger that ends a pool](bugs/stranger-ends-a-pool.md) |
+| 3.4 | [A late ledger empties every disk](bugs/late-ledger-emptied-disks.md) | Fixed | Going back to it can now [undo changes](stand-ins.md#what-is-left): `ADiskWhoseNodeDidNotRunMeanwhileStillUndoesAChange` |
+| 3.5 | [An empty ledger costs kept memory](bugs/empty-ledger-took-kept-memory.md) | Fixed | |
+| 3.6 | [An empty pool shuts the survivor out](bugs/empty-nodes-outvoted-a-survivor.md) | Fixed in part | `AHolderThatComesAfterANewPoolHasServedKeepsItsObjectsButStillStaysOut` |
+| 3.7 | [Read errors at a start empty a drive](bugs/failed-read-taken-for-damage.md) | Fixed | |
+| 3.8 | [A disk that is left out, or a copy, is emptied](bugs/disk-left-out-for-two-seconds.md) | Fixed in part | The copy was not reached: `ButACopyThatIsTwentySecondsOldCanStillBeEmptied` |
+| 3.9 | [A full drive is emptied by a restart](bugs/full-drive-emptied.md) | Fixed in part | The loss is fixed. Reserving the file on btrfs was not reached. No test |
+| 3.10 | [A wipe or restore empties stopped nodes' disks](bugs/repaired-log-bars-sound-replicas.md) | Fixed in part | [Seeds](seeds.md#lost-ledgers) still drop held disks at a second repair, for a cause that is not confirmed. `AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfOneLostRemove` |
+| 3.11 | [A stall of 5 s destroys objects](bugs/failed-read-taken-for-damage.md) | Fixed | |
+| 3.12 | [One lost write costs whole shards](bugs/repaired-log-bars-sound-replicas.md) | Fixed in part | It still does if no witness has the tombstone: `AShardThatANodeHadToDropIsRebuilt` |
+| 3.13 | [A wipe resets quotas and settings](bugs/settings-lost-in-a-wipe.md) | Fixed | Quotas [can lapse, or an old one return](bugs/quotas-off-after-a-wipe.md): `QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidToo`, `ButOneStillReturnsIfAllThatKnewBetterAreGone` |
 
-Capacity, and with disks their wear. On the synthetic trace a disk with no budget gives 0.99 of an unbounded cache's hits. At three drive writes a day it gives 0.87, and at one 0.53.
+## 4. Crashes, hangs and security
 
-## What we would redesign next
+| | Bug | Verdict | What is left |
+| --- | --- | --- | --- |
+| 4.1 | [A revocation with a remark or a list is lost](bugs/revocation-lost-to-its-spelling.md) | Fixed | Now [a remark can revoke](bugs/remark-revoked-a-token.md). Tried: `test_a_remark_is_told_from_a_revocation_that_is_appended_to_it` |
+| 4.2 | [One bad drive keeps its node down](bugs/bad-drive-kept-its-node-down.md) | Fixed | Neither systemd nor a kubelet ran the recipes |
+| 4.3 | [`prompt_logprobs` ends the engine](bugs/first-request-with-prompt-logprobs.md) | Fixed | |
+| 4.4 | [A failed `stat` closes the ledger](bugs/failed-stat-closes-the-ledger.md) | Fixed | |
+| 4.5 | [Changes wait for the dead too readily](bugs/closed-view-was-not-logged.md) | Fixed | |
+| 4.6 | [OpenSSL's settings abort the caller](bugs/openssl-settings-abort-the-client.md) | Fixed | |
+| 4.7 | [A call in an exit handler hangs](bugs/call-in-an-exit-handler-hangs.md) | Fixed in part | Not reached: `test_an_exit_handler_may_wait_for_another_threads_call` |
+| 4.8 | [A stalled log freezes a server](bugs/stalled-log-freezes-a-node.md) | Fixed | |
+| 4.9 | [Disk settings depend on their source](bugs/disk-settings-depend-on-their-source.md) | Fixed | |
+| 4.10 | Keys are stuck behind [a bad link](bugs/deaf-owner-keeps-its-shards.md), or [one at each server](bugs/one-link-hid-evictions.md) | Fixed in part | `ANodeIsNotSilentWhileOnlyItsSmallPacketsReachOneServer`. The second was tried: `AnEvictedObjectIsStillNoMissIfEveryServerMissesSomeNode` |
+| 4.11 | [SQLite's first page](bugs/first-page-stops-the-pool.md), [a flapping ledger](bugs/stalls-put-off-repairs.md), [stalled etcd backups](bugs/stalled-snapshot-evicts.md) | Fixed in part | The backups were not reached: `test_writes_resume_though_no_guard_ends_the_stalled_snapshots` |
+| 4.12 | [A takeover stalls in a large pool](bugs/takeover-read-all-logs.md) | Fixed | Shown only in the simulator. On 300 nodes neither release stalled |
+| 4.13 | [An unusable certificate is taken up](bugs/unusable-certificate-taken-up.md) | Fixed | |
+| 4.14 | [A local client grows a node](bugs/old-slabs-kept.md); [a view keeps puts out](bugs/views-kept-puts-out.md) | Not reached | `test_a_client_cannot_keep_the_slabs_that_a_node_has_given_up`, `test_views_in_lent_slabs_keep_no_other_namespaces_put_out` |
+| 4.15 | [Another user takes a socket's name](bugs/socket-names-taken.md); lent pages outlive a token | Fixed in part | Such a node shares no memory. Lent pages, and the rest of [what is not defended](../SECURITY.md#not-defended-against), were not reached. No test |
 
-None of these has been tried.
+## 5. Other promises
 
-1. **The small read.** The kernel takes 225 µs of it, and halving our allocations gained only 3%. So it needs fewer wakings and fewer lookups.
-2. **What a disk admits.** Under a budget, write only what has been read again, or belongs to a prefix that has.
-3. **Heartbeats.** Every node talks to every meta server, so 2,000 idle nodes took 19 cores. One server could answer for a node, and each node should have a random phase.
-4. **Disks with names of their own in the log.** The pool could then wait for a disk as it does for a node, and would need none of the rules that guess from addresses.
-5. **Seeds that keep their meaning.** Any change to the protocol gives every seed another run, so an open failure vanishes and a new one may enter CI. A failing seed should be shrunk to a list of faults and calls, and kept as a story.
+| | Bug | Verdict | What is left |
+| --- | --- | --- | --- |
+| 5.1 | Reads of a healthy holder fail [in a failover](bugs/reads-failed-through-a-failover.md) or [a restart](bugs/late-news-of-a-restart.md) | Fixed in part | `AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost`. Not reached: `ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread`, and with no test the failed or slow reads of `rack`, `chat` and `outage` |
+| 5.2 | [Calls end late](bugs/late-when-preempted.md) | Tried | `test_a_call_ends_in_time_in_a_process_that_gets_no_processor`. The other three in `tests/known/test_late_calls.py` had no new attempt |
+| 5.3 | [`put_many` with attributes ends late](bugs/put-many-with-attributes-ends-late.md) | Fixed | |
+| 5.4 | A put [gives up early](bugs/aborted-put-gives-up.md), or is [*busy* after the faults](bugs/puts-busy-after-a-cut.md) | Fixed in part | Impossible: `APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo`. Not reached: `StillGivesUpIfItsShardChangesHands` |
+| 5.5 | [Needless repairs](bugs/needless-repairs.md) | Fixed in part | Tried: `ButThereStillIsOneIfThatHolderMeetsANewOwner`. Impossible: `ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction` |
+| 5.6 | [A stray replica](bugs/stray-replica-after-the-faults.md) | Fixed | |
+| 5.7 | Every other known issue | Fixed in part | See below |
+| 5.8 | [The replica log wrongly says "evicted"](bugs/evicted-in-the-log-but-served.md) | Fixed | A later line takes it back |
+| 5.9 | [The chart ignores `meta.replicas`](bugs/chart-ignores-meta-replicas.md) | Fixed | |
+| 5.10 | [A large read refuses ranges](bugs/many-ranges-refused.md) | Fixed | |
+| 5.11 | [The documents contradict each other](bugs/documents-contradict-each-other.md) | Fixed in part | Three contradictions stay, with no test. One was settled by [a weaker promise](tests-changed-by-the-last-fixes.md) |
+
+| Within 5.7 | Verdict | What is left |
+| --- | --- | --- |
+| [A slow drive is never given up](bugs/slow-drive-never-given-up.md) | Fixed in part | `ButOneThatTakesFourSecondsForEachReadIsStillNotGivenUp` |
+| [A slow drive's reads are *busy*](bugs/disk-reads-all-busy.md) | Fixed | Shown only in unit tests |
+| [A short connect fails at a hung address](bugs/one-address-of-a-name.md) | Fixed in part | etcd's addresses are still tried in turn. No test |
+| [Puts are *busy* while reads are refused](bugs/hurried-reads-refused-puts.md) | Fixed in part | The known issues name no test |
+| [No *miss* with no node up](bugs/no-miss-without-nodes.md) | Impossible, as shown earlier | `test_an_object_becomes_a_miss_when_every_node_is_silent` |
+| Stalls with a million objects; failed reads after a large cut; heartbeats in step; starved takeovers; overloaded benchmarks and `chaos --disks`; cold TLS clients; writers that do not give way | Not reached | Only benchmarks and the audit show any of them |
+| Limits that the manual allows: misses for a node whose inventory keeps breaking, surplus copies beyond a quota, cached reads just after an expiry, a forgotten process that still runs | Not reached | No expected failure |
+
+## 6. Tests that can't be trusted
+
+| What | Verdict | What is left |
+| --- | --- | --- |
+| [Five planted bugs go unnoticed](seeds.md#the-planted-bugs) | Fixed in part | The answer about an old entry is still missed |
+| The allowances of [the audit](audit-allowances.md) and [the simulator](tests-changed-by-the-later-fixes.md#what-became-of-the-simulators-remedies) | Fixed in part | No check of the simulator follows a replica on a disk until its node has judged it |
+| [Unsteady tests](steady-tests.md), and three failed stages of CI whose logs are lost | Not reached | |
+
+## The seeds
+
+A seed means its run only at `217af9ec`. So *fixed* means that its cause was found there, and has a test.
+
+| Item | Seeds | Verdict |
+| --- | --- | --- |
+| 1.7 | 43005421, 45001871, 45004507, 45016602, 45020023 | Fixed |
+| 1.9 | 43000759, 43004684; 28003419 | Fixed; the check was wrong, and was changed |
+| 2.4, 2.25 | 5037423, 22505531, 27504259, 27513829 | Fixed |
+| 2.21 | 5023848, 45001734, 45009099, 45010358 | Fixed |
+| 3.2 | 23002093 | Fixed, by a cause that was read and not traced |
+| 3.6 | 3078655, 23002238 | Fixed, but see what is left of 3.6 |
+| 4.5 | 11100203, 43003516, 10000367 | Fixed |
+| A lead | 45017191 | [Fixed](bugs/map-guard-repeated-after-a-wipe.md) |
+| 5.2 | The audit's 9010931 | Tried. It did not fail again |
+| 5.4 | 5031724 | Not reached: no entry names it |
+| 5.5 | 13005098, 14001462, 23002814; 13001185 | Fixed; changed, with no test |
+| 5.5 | 1966, 4006655, 13005733, 13008955, 15010534, 15015601, 15020641, 15023877 | Fixed in part |
+| 5.5 | 3077322; 13012732 | The check missed a real cause; impossible |
+| 5.6 | 27507808 | Fixed |
+
+## The leads
+
+| Section | Verdict | Leads |
+| --- | --- | --- |
+| 1 | Fixed | [LMCache's identity](bugs/lmcache-kernels-unnamed.md); [a front end's hashes](bugs/front-ends-hashes.md); [a node from a disk counts as known](bugs/member-from-disk-taken-for-known.md); [a commit ahead of its tombstone](bugs/commit-ahead-of-its-tombstone.md); [repeats in `put_many`](bugs/repeated-key-won-twice.md) |
+| 1 | Run, and not reproduced | [SGLang's late attaching; a hit and a miss on vLLM 0.36; answers under load; asynchronous scheduling](engines-leads.md). [GPU code ran once](into-the-gpu.md#the-first-run-on-a-gpu), and had [one late call](bugs/first-gpu-call-late.md) |
+| 1 | Not reached | The page table through a sleep, which was only read; two far-off answers of Qwen3-Next; a GPU's save behind a paused node |
+| 2 | Fixed | [SIGHUP](bugs/hangup-frees-kept-memory.md); [lent slabs](bugs/buffers-taken-for-records.md); [one namespace's records on a disk](bugs/records-pushed-others-off-a-disk.md); three blocks for 4,097 bytes, which has no entry, but is guarded by `NorDoCopiesThatTakeThreeBlocksForJustOverOne` |
+| 2 | Fixed in part | [A loss in a drain with light puts](bugs/copies-took-all-that-was-saved.md), whose run was not repeated; [a repair that waits on voided spares](bugs/no-copies-onto-empty-drives.md), with no test |
+| 2 | Not reached, or no entry says so | Misses in a full-size `slice`; a drain that drops just after its copy is evicted; [a drain that counts on a cut-off node](bugs/drain-counted-a-node-just-cut-off.md); [young objects evicted after a drain](bugs/drain-evicted-the-newest.md); [keys lost in power cuts](a-dozen-machines.md); [old unexplained losses](unexplained-broken-promises.md); a large put that evicts beside free nodes |
+| 3 | Fixed | [A long adoption](bugs/failed-read-taken-for-damage.md); [a passing `EIO` in SQLite](bugs/failed-stat-closes-the-ledger.md) |
+| 3, 4 | Run, and not reproduced | [A tenant's loop of clears, or its share of them](bugs/tenant-overflows-the-log.md). A loop of removes does overflow the log, which was not reached: `ButItsRemovesStillDoOnceTheLogOverflows`. [Descriptors for a paused node](bugs/lookups-took-every-descriptor.md) |
+| 4 | Fixed | [A client that forgets its servers](bugs/client-forgot-meta-servers.md); [a cancelled asyncio call](bugs/cancelled-call-held-up-the-exit.md); [a `done` that retries](bugs/retrying-callback-hung-a-close.md); [a thread that cannot start](bugs/failed-thread-start-in-a-lookup.md); [one bad block](bugs/bad-block-rests-a-drive.md); [HTTP 500 from a reset](bugs/reset-fails-beside-saves.md). [Slow forks](bugs/stuck-token-file.md) had been fixed already |
+| 4 | Not reached | One revision for all tenants' quotas; [SQLite on a tenth of a core](bugs/waiting-for-sqlite.md) |
+| 5 | Fixed | [`put_many` with one oversized object](bugs/put-many-raised-for-a-lone-object.md) |
+| 5 | Fixed in part | [Restarts that stall after a wipe](bugs/restarts-stalled-long-after-a-wipe.md): `ButItStillWaitsToLearnWhetherOthersHearAnAbsentNodeWhoseKeysNobodyKnows` |
+| 5 | Not reached | `init --replace` resets the shards, returns early and accepts a mistyped path; `status --json` says `serving` with no node |
+
+## What testers found since
+
+The first eight groups of testers, 23 models in all, reported 131 finds, and each tester had some. [fixing-the-known-bugs.md](fixing-the-known-bugs.md#what-new-testers-found) has the counts.
+23 were found on `217af9ec` itself. Of the other 108, over half came with a fix or lay in one. The finds did not die down, so expect more.
+
+| Kind | Among the worst |
+| --- | --- |
+| Old, and now fixed | Wrong tokens behind LMCache, with [a paused server](bugs/lmcache-paused-server.md) or [two servers](bugs/lmcache-ranks-shared-keys.md); [cancelled removes that undid later puts](bugs/cancelled-change-went-on.md); [expired objects that evicted live ones](bugs/expired-objects-evicted-live-ones.md); [losses in a rolling restart](bugs/views-outgrew-the-label.md); [a rollback that undid revocations](bugs/rollback-undid-revocations.md) |
+| Made by a fix, and now fixed | Removed objects that returned after [a repair of the log](bugs/repair-did-not-wait-for-running-witnesses.md) or [beside a clone](bugs/clone-before-the-logs.md); [a quota that crashed nodes](bugs/lowered-quota-crashed-diskless-nodes.md); [a library that crashed older programs](bugs/library-upgrade-crashed-programs.md) |
+| Fixes that were undone | [Tighter quotas](bugs/tighter-quotas-evicted.md); [replica sets that never grow](bugs/needless-repairs.md) |
+| Fixed in part | [Two pools with one id](bugs/new-pool-takes-a-live-pools-id.md); [a drive that makes its node hold everything](bugs/returning-drive-holds-the-whole-node.md); [a mapped model that is written to](bugs/mapped-file-written-unseen.md); [a node paused in a commit](bugs/paused-in-a-commit.md); [a clear's count](bugs/clear-counts-too-few.md) |

@@ -1,5 +1,7 @@
 # A put that was aborted unheard gives up before its deadline
 
+**Who found it.** The audit, which a model wrote and ran.
+
 **How it shows.** In the audit of `9a23212`, one put with a timeout of 6 s ended as *unavailable* after 2.1 s, beside a meta server whose network flapped. Nothing was lost.
 
 **The cause.** A writer that hears no answer to its commit, and then finds the key empty, cannot tell an aborted put from one that was stored, read and removed. Putting it again would undo that remove.

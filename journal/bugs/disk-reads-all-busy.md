@@ -1,6 +1,6 @@
 # Sixteen large readers made every read of a drive fail
 
-**Found** by a full-size `rangewell-bench disk` at `cf6c2b8`. All 100,575 reads of its first 10 s failed at once, and the next two turns read at 2.6 to 2.9 GB/s. A second run showed that such reads were *busy*.
+**Found** by a full-size `rangewell-bench disk` at `cf6c2b8`, which a developer, a model, ran. All 100,575 reads of its first 10 s failed at once, and the next two turns read at 2.6 to 2.9 GB/s. A second run showed that such reads were *busy*.
 
 **Cause.** A node refused every request while 128 MiB waited for the drive. A large read has up to six requests under way, and each read 2 MiB ahead, so 16 readers could ask for 192 MiB.
 One refused request fails its read, but the drive still does what the other five asked for. The readers began again at once, and took each bit of room for a request or two. So the drive stayed full of work for reads that had failed.

@@ -1,6 +1,6 @@
 # Three ways in which a lost replica was not made again
 
-**Found by** four seeds of `217af9ec`. A build that printed each review of the key gave the same traces, and showed three causes.
+**Found by** four of the simulator's seeds at `217af9ec`, in a run by a tester, a model. A build that printed each review of the key gave the same traces, and showed three causes.
 
 | Seeds | Cause | Fix | Story |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Calls ended late when processors were short
 
+**Who found it.** A model that reviewed the code.
+
 **How it showed.** In a review of `d553a18`, beside 48 busy threads on two cores, one read in 7 to 10 ended over 50 ms after a thread that only slept.
 With [the timer thread](late-calls.md) it was still 25 of 410.
 

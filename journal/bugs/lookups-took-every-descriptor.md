@@ -1,13 +1,13 @@
 # Lookups of objects on dead nodes took a connection each
 
-**Found by** a tester. With both nodes of a pool killed or paused, a stat of 3,000 keys had 2,090 descriptors open, which is more than many processes may have.
+**Found by** a tester, a model. With both nodes of a pool killed or paused, a stat of 3,000 keys had 2,090 descriptors open, which is more than many processes may have.
 
 **Cause.** Since [the reader tries silent holders itself](no-miss-without-nodes.md), each such lookup asks each holder. Only four handshakes with a node are under way at a time, but without a token there is no
 handshake, so nothing limited them. Asking holders for checksums had the same gap. With a token the limit held, and then most lookups timed out in line, and were no misses.
 
 **Fix.** An inquiry's new connection counts as opening until its answer comes. A connection that is refused answers every inquiry that was in line before it was dialed.
 
-**Tests.** `ManyInquiriesOfASilentNodeTakeAFewConnections` failed before, as did `ManyObjectsAreMissesAtOnceWhenEveryNodeHasStopped` on its 4 seeds with tokens. The same stat now has 51 descriptors open.
+**Tests.** `ManyRequestsOfASilentNodeTakeAFewConnections` failed before, as did `ManyObjectsAreMissesAtOnceWhenEveryNodeHasStopped` on its 4 seeds with tokens. The same stat now has 51 descriptors open.
 
 **Cost.** A burst of inquiries gains four connections to a node in each round trip, as it always did with a token, and a read of that node may wait in the same line. The stat took 0.35 to 0.38 s, and 0.26 to 0.47 before.
 

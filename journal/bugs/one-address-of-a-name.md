@@ -1,5 +1,7 @@
 # One dead meta server behind a name kept every new client and node out
 
+**Who found it.** A model. The history does not say in which role.
+
 **How it showed.** A name had three meta servers, as a headless Service does. With the first killed, a new client failed and a new node never joined.
 
 **The cause.** Only a name's first address was dialed.

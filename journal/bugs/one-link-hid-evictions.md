@@ -1,6 +1,6 @@
 # One broken link left evicted keys neither readable nor writable
 
-**Found by** a tester, in two forms. One node could not reach one meta server, and both were otherwise healthy. Each lasted as long as the cut.
+**Found by** a tester, a model, in two forms. One node could not reach one meta server, and both were otherwise healthy. Each lasted as long as the cut.
 
 - The node evicted objects of that server's shards. Reads and puts of 18 of 232 keys then timed out.
 - The server was restarted. All 64 of its objects that *other* nodes then evicted were *unavailable*, and could not be put.

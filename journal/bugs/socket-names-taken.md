@@ -14,4 +14,4 @@ Falling back after any failed handshake was ruled out: a node that was merely pa
 
 **The tests.** All six cases of `tests/cluster/access/test_taken_names.py` failed before. They replace a test that required the node to refuse to start.
 
-**Still open.** Such a node shares no memory until it restarts. Where the kernel names no listener, its host's clients still fail. The chart's hook looks only for the custodian's usual name, whoever has it.
+**Still open.** Such a node shares no memory until it restarts. Where the kernel names no listener, its host's clients still fail. The chart's hook [was mended later](small-gaps-in-fixes.md).

@@ -1,6 +1,6 @@
 # Short stalls of the ledger put repairs off for good
 
-**Found by** a tester. While etcd stalled for 2 s in every 5, puts succeeded, but 75 s after a node's death none of its 295 replicas had been rebuilt.
+**Found by** a tester, a model. While etcd stalled for 2 s in every 5, puts succeeded, but 75 s after a node's death none of its 295 replicas had been rebuilt.
 
 **Cause.** An owner that was cut off gives the nodes 6 s to come back before it takes their silence for failure. Every moment without confirmation began those 6 s again.
 

@@ -1,6 +1,6 @@
 # A takeover in a large pool stalled on one page of the ledger
 
-**Found by** [the fault test on 487 hosts](../six-hundred-machines.md#the-fault-test). Some shards still did not serve 17 s after a meta server had lost power, and 2,325 puts timed out. The checker has no promise that this breaks.
+**Found by** [the fault test on 487 hosts](../six-hundred-machines.md#the-fault-test), which a developer, a model, ran. Some shards still did not serve 17 s after a meta server had lost power, and 2,325 puts timed out. The checker has no promise that this breaks.
 
 **Cause.** An heir reads the heads of all logs and all lists of nodes, and asked for them as one page of up to 1,000 cells. A list names every node of a view. The nodes' start and a cut of 49 had left over 700 lists, so the page had 6.7 MB.
 The heirs asked at once, timed out after 1.5 s, and asked for the same page again. Every server's sweep also reads it, every 20 s. An etcd member grew from 70 to 556 MB.
