@@ -12,6 +12,16 @@ constexpr Duration kTimePerNode = 20ms;
 }  // namespace
 
 void AddressChecks::Check(NodeInfo& node) {
+  // A check that began before a link was mended takes seconds to fail, and puts do not wait that long. So
+  // another runs beside it. The first goes on, since the node may only be slow.
+  if (const auto asked = under_way_.find(node.id);
+      asked != under_way_.end() && node.reach == NodeInfo::kUnreachable) {
+    const Incarnation run = node.incarnation();
+    asked->second.fresh = Identify(node, run, [this, &node, run](bool answered) {
+      answered ? Conclude(node, run, true) : under_way_.at(node.id).fresh.reset();
+    });
+    return;
+  }
   const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * std::ssize(roster_.nodes()));
   if (!node.answering() || loop_.Now() >= node.checked + pause) Ask(node);
 }

@@ -34,6 +34,7 @@ class AddressChecks {
  private:
   struct Question {
     std::unique_ptr<wire::Channel> channel;
+    std::unique_ptr<wire::Channel> fresh;  // See Check.
     std::vector<std::function<void(bool answered)>> waiting;
   };
 

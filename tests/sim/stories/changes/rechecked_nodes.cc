@@ -3,20 +3,22 @@
 
 namespace rangewell::sim {
 
-// A known issue. A check that began before the link was mended can take longer than that to fail.
-TEST_P(Story, APutStillGivesUpJustAfterASlowNodesLinkIsMended) {
+// A check that began before the link was mended can take longer than that to fail.
+TEST_P(Story, APutSucceedsJustAfterASlowNodesLinkIsMended) {
   Begin({.nodes = 2, .metas = 1});
   Program& node = sim->nodes()[1];
-  bool gave_up = false;
-  for (int round = 0; round < 60 && !gave_up; ++round) {
+  int tried = 0;
+  for (int round = 0; round < 60; ++round) {
     Slow(node.id(), sim->metas()[0].id(), 3600ms);
     sim->RunFor(15s + round * 170ms);
     const bool unreachable = node.node->traffic().unreachable;
     Heal();
-    gave_up = Put(std::to_string(round)).status.code() == Code::kUnavailable && unreachable;
+    const Call& put = Put(std::to_string(round));
+    EXPECT_TRUE(put.yes || !unreachable) << put.ToString();  // In other rounds the node may be down.
+    tried += unreachable ? 1 : 0;
     sim->RunFor(10s);
   }
-  EXPECT_TRUE(gave_up);
+  EXPECT_GT(tried, 0);
 }
 
 }  // namespace rangewell::sim
