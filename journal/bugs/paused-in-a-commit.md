@@ -28,9 +28,9 @@ The put of 0.94 s was not traced. It may have met the paused node a second time,
 
 **The cost.** A timer for each commit. A pause of 0.4 to 3 s now has some bytes sent again, and can leave a surplus copy.
 
-**What is left.** A put still waits up to 3 s if its stand-in is paused too, in its own commit. With no node to stand in it waits, as it must. A put whose `ttl` is shorter than the wait is still *unavailable*.
+**What is left.** A put still waits up to 3 s if its stand-in is paused too, in its own commit (`APutStillWaitsSecondsIfTheStandInIsPausedToo`). With no node to stand in it waits, as it must. A put whose `ttl` is shorter than the wait is still *unavailable*.
 
-**The tests.** `StalledHolder.CostsAPutHalfASecond` pauses a holder at each of the three steps. The other stories in its file have the holder come back at bad moments.
+**The tests.** `StalledHolder.CostsAPutHalfASecond` pauses a holder at each of the three steps, and fails on all 12 seeds without the fix. The other stories in its file have the holder come back at bad moments.
 
 Two stories needed the old wait, and were changed. `APutWhoseObjectExpiresBeforeAllItsReplicasAreCompleteEndsAtOnce` has a `ttl` of 0.2 s, and its old form now asserts success, as `ButATtlOfSecondsOutlastsTheWaitForAPausedHolder`.
 `NorDoesAWaitForAHolderToPrepare` has two nodes, so that its put still waits for longer than its `ttl`.

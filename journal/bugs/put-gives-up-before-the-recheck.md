@@ -15,4 +15,4 @@
 **A wrong guess.** The story first asked that the puts of all its rounds succeed. Over half failed at once, in those that were read because the slow node was *down*. An owner cannot tell that node from a dead one, and [refuses such puts on purpose](puts-give-up-as-a-cut-ends.md).
 By reading, a put can also still give up if no heartbeat at all arrives in its 1.5 s.
 
-**The test.** `APutSucceedsJustAfterASlowNodesLinkIsMended`. Before the fix, a put gave up on each of its 8 seeds.
+**The test.** `APutSucceedsJustAfterASlowNodesLinkIsMended`. Without the fix it fails on 7 of its 8 seeds.

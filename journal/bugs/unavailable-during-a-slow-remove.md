@@ -10,4 +10,4 @@
 
 **The cost.** If a holder is paused, such a read now waits until that counts as down, which takes up to 3 s. One with `fail_fast` does not wait.
 
-**The tests.** `AReadWaitsForARemoveThatIsOnlySlow` and `ButNotForARemoveThatAwaitsASilentHoldersLease`.
+**The tests.** `AReadWaitsForARemoveThatIsOnlySlow` and `ButNotForARemoveThatAwaitsASilentHoldersLease`. The first fails on all 8 seeds without the fix.

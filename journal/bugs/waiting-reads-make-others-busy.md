@@ -12,4 +12,4 @@
 
 **The cost.** One more callback with each lookup. A read with a cached placement is not touched.
 
-**The tests.** `ACachedReadIsNotBusyBesideManyThatWaitForADeadOwner` and `NorIsItAtAnyMomentOfATakeover`.
+**The tests.** `ACachedReadIsNotBusyBesideManyThatWaitForADeadOwner` and `NorIsItAtAnyMomentOfATakeover`. Both fail on all 8 seeds without the fix.
