@@ -303,6 +303,7 @@ bool Store::InPolicy(const Replica& replica) {
 
 void Store::EnterPolicy(Replica& replica, Time now) {
   policy_->Add(replica, now);
+  if (disk_ && disk_->tier().Open(replica)) back_in_memory_.Add(replica);
   namespaces_.SetEvictable(replica, true);
 }
 
@@ -318,6 +319,7 @@ void Store::LeavePolicy(Replica& replica) {
   if (!InPolicy(replica)) return;
   spares_.Keep(replica);
   policy_->Remove(replica);
+  back_in_memory_.Remove(replica);
   namespaces_.SetEvictable(replica, false);
 }
 

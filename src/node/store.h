@@ -412,6 +412,7 @@ class Store {
   storage::AgeOrder yielding_;  // It also has some that have since lost their copies on a drive.
   storage::AgeOrder copies_;    // All in memory that are not charged in full.
   storage::AgeOrder waived_;
+  storage::AgeOrder back_in_memory_;  // Those in the policy that a drive has too.
   std::map<uint64_t, Quota> quotas_;  // By mark.
   std::map<uint64_t, uint64_t> copied_under_;
   uint64_t quotas_revision_ = 0;

@@ -69,13 +69,23 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
   return {};
 }
 
-bool Store::Disk::CanLeaveMemory(const Replica& replica) const {
-  return tier_.Open(replica) && (replica.outgoing || !tier_.IsTooLateToMove(replica));
+// One damaged copy leaves a drive unsound for a minute, which is too long to hold up repairs.
+bool Store::Disk::CanLeaveMemory(const Replica& replica) {
+  const DiskPin copy = tier_.Open(replica);
+  if (!copy) return false;
+  if (replica.outgoing) return !copy->log.resting() && !copy->log.failing();
+  return tier_.IsSound(copy->log, Now()) && !tier_.IsTooLateToMove(replica);
 }
 
-Replica* Store::Disk::OldestBackInMemory(uint64_t mark) const {
-  return store_.yielding_.Oldest(mark, [&, now = Now()](const Replica& replica) {
-    return replica.outgoing || replica.BeingRead(now) || store_.MustStay(replica) || !CanLeaveMemory(replica);
+Replica* Store::Disk::NextSaved() {
+  return tier_.NextToLeave(DiskTier::Among::kSaved, [this](const Replica& replica) {
+    return store_.MustStay(replica) || !CanLeaveMemory(replica);
+  });
+}
+
+Replica* Store::Disk::OldestBackInMemory(uint64_t mark) {
+  return store_.back_in_memory_.Oldest(mark, [&, now = Now()](const Replica& replica) {
+    return replica.BeingRead(now) || store_.MustStay(replica) || !CanLeaveMemory(replica);
   });
 }
 
@@ -167,6 +177,7 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   } else {
     if (replica->charge == Charge::kWaived) store_.SetCharge(*replica, Charge::kCopy);
     store_.yielding_.Add(*replica);
+    if (InPolicy(*replica)) store_.back_in_memory_.Add(*replica);
   }
   // A save for a copy began only when there was room for it, which a put's must not take meanwhile.
   KeepToAllowance(why, why.cause == Arrival::kPut ? tier_.heap_being_saved() : 0);
@@ -203,6 +214,7 @@ void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {
 }
 
 void Store::Disk::LoseCopy(Replica& replica, const Arrival& room_for) {
+  store_.back_in_memory_.Remove(replica);
   tier_.DisplaceCopy(replica);
   if (replica.memory != nullptr) return;
   ++store_.stats_.disk_evictions;
@@ -214,6 +226,7 @@ void Store::Disk::Unreadable(const DiskCopy& copy) {
   tier_.NoteUnreadable(copy.log, Now());
   Replica* replica = tier_.Find(copy);
   if (replica == nullptr) return;
+  store_.back_in_memory_.Remove(*replica);
   if (replica->memory != nullptr) return tier_.EraseCopy(*replica);
   ++store_.stats_.damaged;
   store_.Lose(*replica, ReplicaEvent::kDamaged);
@@ -233,15 +246,12 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
   std::lock_guard making_room(store_.room_mutex_);
   const size_t page_count = store_.arena_->PagesFor(copy.manifest->size());
   SaveAhead({copy.version}, page_count, kForCopy);
-  const auto must_stay = std::bind_front(&Store::MustStay, &store_);
   while (true) {
     const bool has_pages = store_.WillHaveRoomFor(page_count);
     Pin demoted;  // Freed after the lock is released.
     std::lock_guard lock(store_.mutex_);
     if (has_pages && store_.WithinAllowance()) break;
-    Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts()
-                         ? tier_.NextToLeave(DiskTier::Among::kSaved, must_stay)
-                         : nullptr;
+    Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts() ? NextSaved() : nullptr;
     // If the drives are full, one that was promoted earlier makes way.
     if (saved == nullptr) saved = OldestBackInMemory(MarkOf(copy.version));
     if (saved == nullptr) return false;

@@ -63,11 +63,13 @@ class Store::Disk final : private storage::DiskLog::Owner {
   storage::DiskTier& tier() { return tier_; }
   // For a replica that is in memory and has been saved. It stays listed.
   Pin Demote(Replica& replica);
-  // Whether a drive has it, and would keep it for as long as it deserves.
-  bool CanLeaveMemory(const Replica& replica) const;
+  // Whether a sound drive has it, and would keep it for as long as it deserves.
+  bool CanLeaveMemory(const Replica& replica);
+  // The first outgoing one that can, or null.
+  Replica* NextSaved();
   // An idle one of a namespace that can, though a use has kept it in memory or brought it back. It may be
   // null.
-  Replica* OldestBackInMemory(uint64_t mark) const;
+  Replica* OldestBackInMemory(uint64_t mark);
   // For one in memory. It leaves that once it has been saved.
   void SaveIfThereIsRoom(Replica& replica);
   // What copies may take from saved replicas, since others can be saved in their place at no loss.

@@ -15,6 +15,7 @@ constexpr size_t kReserveOneIn = 128;
 constexpr int kTrimmingOneIn = 500;
 constexpr Duration kMinBetweenTrims = 2s;
 constexpr size_t kMaxNamespacesSearched = 8;
+constexpr Duration kPlacesLastFor = 1s;  // In the order of age, for replicas that are read again and again.
 
 }  // namespace
 
@@ -102,12 +103,16 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
     if (replica != nullptr) victim = Evict(*replica, arrival);
     return replica != nullptr;
   };
-  if (arrival.cause == Arrival::kRepair) return take_outgoing(Among::kSaved);
+  if (arrival.cause == Arrival::kRepair) {
+    Replica* saved = disk_ ? disk_->NextSaved() : nullptr;
+    if (saved != nullptr) victim = Evict(*saved, arrival);
+    return saved != nullptr;
+  }
   // Reads may have taken back all that was saved ahead. Their copies still serve until more has been.
   const auto take_recalled = [&](uint64_t mark) {
     Replica* replica = disk_->OldestBackInMemory(mark);
     if (replica != nullptr) victim = Yield(*replica);
-    return replica != nullptr;
+    return replica != nullptr || back_in_memory_.Refresh(mark, hooks_.now() - kPlacesLastFor);
   };
   const auto give_up = [&](std::optional<uint64_t> mark) {
     if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;

@@ -87,6 +87,7 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   tier_.Adopt(*replica, std::move(copy));
   if (tier_.Open(*replica)) NoteSharing(*replica);
   if (replica->memory != nullptr) store_.yielding_.Add(*replica);
+  if (InPolicy(*replica) && tier_.Open(*replica)) store_.back_in_memory_.Add(*replica);
   if (evicted_at_start_.erase(holding.version) > 0) store_.Observe(ReplicaEvent::kRecovered, *replica, {});
   if (used) tier_.NoteUse(*replica);
   KeepToAllowance({holding.version});
@@ -101,6 +102,7 @@ std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
 
 // It was never readable in this run, so no owner is told.
 void Store::Disk::DisownCopy(Replica& replica) {
+  store_.back_in_memory_.Remove(replica);
   tier_.EraseCopy(replica);
   if (replica.memory == nullptr) store_.Unlist(replica, ReplicaEvent::kEvicted);
 }
@@ -161,6 +163,7 @@ void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& he
     const DiskPin copy = tier_.Open(*replica);
     held.push_back(ListingOf(*replica, *copy, used.Contains(copy->id)));
     if (!copy->ManifestIntact()) held.pop_back();
+    store_.back_in_memory_.Remove(*replica);
     tier_.EraseCopy(*replica);
     if (replica->memory == nullptr) store_.Lose(*replica, ReplicaEvent::kHeld);
   }

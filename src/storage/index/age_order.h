@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <tuple>
+#include <vector>
 
 #include "storage/index/replica.h"
 
@@ -34,6 +35,20 @@ class AgeOrder {
   }
   Replica* Oldest(uint64_t mark) const {
     return Oldest(mark, [](const Replica&) { return false; });
+  }
+
+  // Those of a namespace's first few that have been used since they were added move back to where they now
+  // belong. Says whether any did. Only places from before `added_before` change, or reads could keep it true.
+  bool Refresh(uint64_t mark, Time added_before) {
+    std::vector<Replica*> used;
+    auto next = order_.lower_bound(Place{mark, Time::min(), Version()});
+    for (int left = kMaxPassedOver; left > 0 && next != order_.end() && next->second->mark() == mark;
+         --left, ++next) {
+      const Time added = std::get<Time>(next->first);
+      if (added < added_before && added < next->second->last_used) used.push_back(next->second);
+    }
+    for (Replica* replica : used) Remove(*replica), Add(*replica);
+    return !used.empty();
   }
 
  private:

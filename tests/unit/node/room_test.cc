@@ -11,6 +11,7 @@ namespace {
 class RoomTest : public testing::Test {
  protected:
   static constexpr uint64_t kSize = 100'000;
+  static constexpr uint64_t kMany = 1100;  // More than a search looks at under one lock.
 
   void Start(uint64_t memory, const std::vector<uint64_t>& drive_sizes) {
     store_.emplace(std::move(*Arena::Reserve(memory)),
@@ -65,6 +66,25 @@ class RoomTest : public testing::Test {
     for (; times > 0; --times, RunDrives()) store_->Open(VersionFor(number), Store::kRead);
   }
 
+  // The oldest last. None is being read afterwards.
+  void ReadAllBelow(uint64_t end) {
+    for (; end-- > 0; now_ += 1ms) Read(end, 1);
+    now_ += 10s;
+  }
+
+  void CopyManyTinyObjects() {
+    size_ = 100;
+    while (written_ < kMany) Write(Arrival::kRepair, Age());
+    size_ = kSize;
+    now_ += 1s;
+  }
+
+  // The first, and until the node has noticed.
+  void FailDrive() {
+    drives_[0]->write_error = EIO;
+    while (!store_->disk()->tier().logs()[0]->resting()) Put(1);
+  }
+
   bool WillKeep(uint64_t number) {
     const std::optional<Holding> holding = store_->Find(VersionFor(number));
     return holding && store_->WillKeep({holding->version, holding->key_hash ^ StableHash(holding->digest)});
@@ -78,6 +98,13 @@ class RoomTest : public testing::Test {
     Start(4 * kMiB, {16 * kMiB});
     while (store_->stats().disk_bytes == 0) Put(1);
     for (; puts > 0; --puts, now_ += 10s) Read(0, 1), Put(1);
+  }
+
+  size_t HeapOfThoseOnlyOnDisk() {
+    const storage::DiskTier& tier = store_->disk()->tier();
+    const auto only_on_disk = std::ranges::count_if(
+        store_->List(), [&](const Holding& holding) { return !store_->Peek(holding.version); });
+    return tier.heap_bytes() / tier.copies() * only_on_disk;
   }
 
   uint64_t evictions() const { return store_->stats().evictions; }
@@ -187,6 +214,43 @@ TEST_F(RoomTest, APutAfterEverythingWasReadTakesWhatADriveHasAlready) {
   EXPECT_EQ(evictions(), 0U);
 }
 
+TEST_F(RoomTest, SoItDoesBesideManyOlderCopiesThatNoDriveTakes) {
+  Start(16 * kMiB, {64 * kMiB});
+  CopyManyTinyObjects();
+  for (int i = 0; i < 20; ++i) ReadAllBelow(kMany), Put(10);
+  ReadAllBelow(written_);
+  size_ = 4 * kSize;
+  Put(1);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, AndBesideManyOlderObjectsThatAreBeingRead) {
+  size_ = 8 * kKiB;
+  Start(128 * kMiB, {256 * kMiB});
+  while (store_->stats().demotions == 0) Put(1), now_ += 1ms;
+  ASSERT_GT(store_->stats().disk_replicas, kMany + 100);
+  const uint64_t saved = store_->stats().disk_replicas;
+  for (uint64_t number = 0; number < saved; ++number, now_ += 1ms) Read(number, 1);
+  now_ += 10s;
+  for (uint64_t number = 0; number < kMany; ++number) Read(number, store_->Peek(VersionFor(number)) ? 4 : 0);
+  size_ = 4 * kSize;
+  Put(1);
+  EXPECT_EQ(evictions(), 0U);
+  EXPECT_TRUE(store_->Peek(VersionFor(100)));
+}
+
+TEST_F(RoomTest, CopiesYieldToAQuotaBehindManyThatAreTinyOrBeingRead) {
+  Start(16 * kMiB, {64 * kMiB});
+  CopyManyTinyObjects();
+  for (int i = 0; i < 80; ++i, now_ += 1ms) Write(Arrival::kRepair, Age());
+  for (uint64_t number = kMany; number < kMany + 40; ++number) Read(number, 4);
+  Put(60);
+  std::optional<QuotaUse> use;
+  for (; !use; RunDrives()) use = store_->Trim(MarkOf(VersionFor(0)), 60 * kSize, kMiB, {.for_puts = true});
+  EXPECT_GE(use->gone, 59 * kSize);
+  EXPECT_EQ(evictions(), 0U);
+}
+
 TEST_F(RoomTest, ReadsTakeNothingOffAFullDrive) {
   Start(4 * kMiB, {16 * kMiB});
   Put(300);
@@ -211,12 +275,25 @@ TEST_F(RoomTest, TheRecordsOfObjectsThatAreInBothTiersCountOnce) {
   Start(512 * kMiB, {512 * kMiB});
   while (evictions() == 0) Put(1);
   const size_t base = storage::Allowance::BaseFor(store_->capacity());
-  const storage::DiskTier& tier = store_->disk()->tier();
-  const auto only_on_disk = std::ranges::count_if(
-      store_->List(), [&](const Holding& holding) { return !store_->Peek(holding.version); });
-  const size_t theirs = tier.heap_bytes() / tier.copies() * only_on_disk;
+  const size_t theirs = HeapOfThoseOnlyOnDisk();
   EXPECT_GT(theirs, base - base / 16);
   EXPECT_LT(theirs, base + base / 256);
+}
+
+// A known issue. Reads keep objects in memory that have been saved, beside the eighth that is saved ahead.
+TEST_F(RoomTest, ButPastAnEighthOfTheAllowanceTheyStillCountTwice) {
+  size_ = 32 * kKiB;
+  attributes_.resize(4000);
+  Start(512 * kMiB, {512 * kMiB});
+  const size_t base = storage::Allowance::BaseFor(store_->capacity());
+  const storage::DiskTier& tier = store_->disk()->tier();
+  while (tier.heap_bytes() < base / 2) Put(1), now_ += 1ms;
+  for (const uint64_t saved = tier.copies(); evictions() == 0; now_ += 10s, Put(100)) {
+    for (uint64_t number = saved - 1000; number < saved; ++number) Read(number, 1);
+  }
+  ASSERT_GT(tier.shared_heap_bytes(), base / 8 + base / 32);
+  EXPECT_LT(HeapOfThoseOnlyOnDisk(), base - base / 32);
+  EXPECT_LT(store_->stats().disk_bytes, tier.capacity() * 3 / 4);
 }
 
 TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
@@ -284,6 +361,48 @@ TEST_F(RoomTest, NorIsOneThatMakesWayForAPromotion) {
     Put(60);
     EXPECT_TRUE(store_->Find(VersionFor(0))) << age;
   }
+}
+
+TEST_F(RoomTest, NoPutSendsAnObjectInUseToADriveThatHasFailed) {
+  StartWithOneInUse(5);
+  FailDrive();
+  for (int i = 0; i < 12; ++i, now_ += 500ms) Put(1);
+  ASSERT_GT(evictions(), 0U);
+  EXPECT_TRUE(store_->Peek(VersionFor(0)));
+}
+
+TEST_F(RoomTest, NorDoesAQuota) {
+  StartWithOneInUse(5);
+  FailDrive();
+  const uint64_t demotions = store_->stats().demotions;
+  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
+  ASSERT_TRUE(store_->SaveWaived(MarkOf(VersionFor(0))));
+  EXPECT_EQ(store_->stats().demotions, demotions);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, NorDoesAPromotionTakeTheMemoryOfWhatThatDriveHasSaved) {
+  Start(16 * kMiB, {64 * kMiB});
+  Put(200);
+  FailDrive();
+  const uint64_t demotions = store_->stats().demotions;
+  for (uint64_t number = 0; number < 5; ++number) Read(number, 3);
+  EXPECT_EQ(store_->stats().demotions, demotions);
+}
+
+TEST_F(RoomTest, NorDoCopiesWhichGoOnWithAnotherDrive) {
+  Start(16 * kMiB, {64 * kMiB, 64 * kMiB});
+  Put(200);
+  FailDrive();
+  const auto only_on_it = [&] {
+    return std::ranges::count_if(store_->List(), [&](const Holding& holding) {
+      return !store_->Peek(holding.version) &&
+             store_->disk()->LogOf(holding.version) == store_->disk()->tier().logs()[0];
+    });
+  };
+  const auto before = only_on_it();
+  EXPECT_GT(Copy(), 100);
+  EXPECT_EQ(only_on_it(), before);
 }
 
 TEST_F(RoomTest, AKeeperDoesNotVouchForADriveThatHasFailedAWrite) {
