@@ -106,6 +106,23 @@ def test_lent_pages_are_reused_only_by_their_own_namespace(
             assert set(read_pipe()) == set(b"B" if next_namespace == "ours" else b"A")
 
 
+def test_nor_does_another_namespace_get_the_later_slabs_of_a_lent_object(cluster: LocalPool) -> None:
+    with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
+        ours.put("k", b"A" * SIZE, PATIENCE)
+        reader, was_lent = ask(cluster, ours.stat("k", PATIENCE).version, SIZE)
+        assert was_lent
+        left = SIZE - MIB
+        while left > 0:
+            taken = len(reader.socket.recv(left))
+            assert taken
+            left -= taken
+        with kept_in_a_pipe(reader) as read_pipe:
+            await_end_of_answer(cluster)
+            for key in range(80):
+                assert theirs.put(str(key), b"B" * MIB, PATIENCE)
+            assert set(read_pipe()) == set(b"A")
+
+
 def test_a_stalled_socket_sees_nothing_of_the_namespace_that_takes_its_memory(cluster: LocalPool) -> None:
     with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
         ours.put("k", b"A" * 28 * MIB, PATIENCE)
@@ -131,14 +148,16 @@ def test_a_node_with_two_namespaces_lends_nothing(cluster: LocalPool, restarted:
             assert not was_lent
 
 
-def test_a_second_namespace_costs_a_half_empty_node_no_object(cluster: LocalPool) -> None:
+@pytest.mark.parametrize("loans", [1, 14, 28])
+def test_a_second_namespace_costs_a_half_empty_node_no_object(cluster: LocalPool, loans: int) -> None:
     objects = {f"k{i}": contents(MIB, i) for i in range(28)}
     with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
         for key, data in objects.items():
             ours.put(key, data, PATIENCE)
-        reader, was_lent = ask(cluster, ours.stat("k0", PATIENCE).version, MIB)
-        reset(reader)
-        assert was_lent
+        for key in list(objects)[:loans]:
+            reader, was_lent = ask(cluster, ours.stat(key, PATIENCE).version, MIB)
+            reset(reader)
+            assert was_lent
         for key in list(objects)[::2]:
             ours.remove(key, PATIENCE)
             del objects[key]
@@ -148,14 +167,15 @@ def test_a_second_namespace_costs_a_half_empty_node_no_object(cluster: LocalPool
 
 
 @contextlib.contextmanager
-def views_in_every_lent_slab(cluster: LocalPool, ours: rangewell.Pool) -> Iterator[None]:
-    """They hold next to nothing, and over half of the node is free."""
+def views_in_every_lent_slab(cluster: LocalPool, ours: rangewell.Pool, loans: int = 1) -> Iterator[None]:
+    """They hold next to nothing, and over half of the node is free. 56 loans reach all its slabs in use."""
     for i in range(56):
         ours.put(f"large{i}", bytes(MIB), PATIENCE)
         ours.put(f"tiny{i}", bytes(20_000), PATIENCE)
-    reader, was_lent = ask(cluster, ours.stat("large0", PATIENCE).version, MIB)
-    reset(reader)
-    assert was_lent
+    for i in range(loans):
+        reader, was_lent = ask(cluster, ours.stat(f"large{i}", PATIENCE).version, MIB)
+        reset(reader)
+        assert was_lent
     with contextlib.ExitStack() as views:
         for i in range(56):
             views.enter_context(ours.view(f"tiny{i}", [(0, 1)], timeout=PATIENCE))
@@ -164,13 +184,14 @@ def views_in_every_lent_slab(cluster: LocalPool, ours: rangewell.Pool) -> Iterat
         yield
 
 
+@pytest.mark.parametrize("loans", [1, 28, 56])
 def test_views_in_lent_slabs_keep_no_put_of_their_namespace_out(
-    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch
+    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch, loans: int
 ) -> None:
     monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
     cluster = start_pool(metas=1, nodes=1, replicas=1, memory="64MiB")
     with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
-        with views_in_every_lent_slab(cluster, ours):
+        with views_in_every_lent_slab(cluster, ours, loans):
             with contextlib.suppress(rangewell.Busy):
                 theirs.put("k", b"B", PATIENCE)
             for i in range(16):
@@ -178,16 +199,16 @@ def test_views_in_lent_slabs_keep_no_put_of_their_namespace_out(
         assert theirs.put("after", bytes(16 * MIB), PATIENCE)
 
 
-@known_issue()
+@pytest.mark.parametrize("loans", [1, 20, pytest.param(56, marks=known_issue())])
 def test_views_in_lent_slabs_keep_no_other_namespaces_put_out(
-    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch
+    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch, loans: int
 ) -> None:
     monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
     cluster = start_pool(metas=1, nodes=1, replicas=1, memory="64MiB")
     with (
         cluster.connect("ours") as ours,
         cluster.connect("theirs") as theirs,
-        views_in_every_lent_slab(cluster, ours),
+        views_in_every_lent_slab(cluster, ours, loans),
     ):
         try:
             theirs.put("k", bytes(16 * MIB), PATIENCE)

@@ -82,10 +82,15 @@ void Arena::NoteNamespace(std::string_view name_space) {
 
 void Arena::NoteNamespaceLocked(std::string_view name_space) {
   if (!first_namespace_) first_namespace_ = name_space;
-  if (*first_namespace_ != name_space) has_several_namespaces_ = true;
+  if (*first_namespace_ == name_space || has_several_namespaces_) return;
+  has_several_namespaces_ = true;
+  if (!KernelLoansRevoked()) return;
+  for (Slab& slab : slabs_) {
+    if (!slab.seen_by_sockets) slab.audience.revocations = 1;
+  }
 }
 
-bool Arena::BeginLoanToKernel(std::string_view name_space) {
+bool Arena::BeginLoanToKernel(std::string_view name_space, std::span<const PageRun> runs) {
   if (!may_lend_to_kernel_) return false;
   if (keeps_namespaces_apart()) return true;
   if (has_several_namespaces_) return false;
@@ -93,6 +98,7 @@ bool Arena::BeginLoanToKernel(std::string_view name_space) {
   NoteNamespaceLocked(name_space);
   if (has_several_namespaces_) return false;
   has_lent_to_kernel_ = true;
+  for (const PageRun& run : runs) slabs_[SlabOf(run.first)].seen_by_sockets = true;
   return true;
 }
 

@@ -46,9 +46,9 @@ class Arena {
 
   // Whether the kernel may be lent pages of this namespace's, for a socket. It can show their later contents
   // to that socket's reader, so unless the arena keeps namespaces apart, this is true only while it has seen
-  // no other. The first other one acts as a revocation: from then on nothing is put in a slab until that has
-  // new memory.
-  bool BeginLoanToKernel(std::string_view name_space);
+  // no other. The first other one acts as a revocation: a slab that has lent pages takes no other namespace's
+  // bytes until it has new memory.
+  bool BeginLoanToKernel(std::string_view name_space, std::span<const PageRun> runs);
   void ForbidLoansToKernel() { may_lend_to_kernel_ = false; }
   void NoteNamespace(std::string_view name_space);  // For an object whose pages were adopted.
 
@@ -124,7 +124,7 @@ class Arena {
 
   static constexpr char kSlabName[] = "rangewell-slab";
 
-  // While a slab has a page allocated, only `free` and `used` change, unless it is frozen.
+  // While a slab has a page allocated, it keeps its memory and its audience's namespace, unless it is frozen.
   struct Slab {
     explicit Slab(PageRun pages) : size(pages.count), free(pages) {}
 
@@ -135,6 +135,7 @@ class Arena {
     io::Descriptor descriptor;  // None if its memory is private.
     bool lent = false;
     bool frozen = false;
+    bool seen_by_sockets = false;  // It matters only as the second namespace comes.
     FreeRuns free;
 
     bool vacant() const { return used == 0 && !lent && !frozen; }

@@ -33,7 +33,7 @@ class StoredObject : public PagedBytes {
   const Parts& parts() const { return parts_; }
 
   // As Arena has it.
-  bool BeginLoanToKernel() const { return MayLend() && arena()->BeginLoanToKernel(name_space()); }
+  bool BeginLoanToKernel() const { return MayLend() && arena()->BeginLoanToKernel(name_space(), runs()); }
 
   // Notes the running checksum through a part that has been filled, and returns the part's checksum.
   uint32_t Mark(size_t part);
