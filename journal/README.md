@@ -562,6 +562,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [buffers-taken-for-records.md](bugs/buffers-taken-for-records.md): A node with a disk kept the memory that it had set aside for tiny objects
 - [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room
 - [put-after-reads-evicted.md](bugs/put-after-reads-evicted.md): After reads, one put evicted beside an idle drive
+- [search-for-saved-replicas-gave-up.md](bugs/search-for-saved-replicas-gave-up.md): A put evicted beside replicas that a drive had already
+- [demoted-to-a-dead-drive.md](bugs/demoted-to-a-dead-drive.md): Objects in use left memory for their copies on a dead drive
+- [drain-forgot-a-left-out-drive.md](bugs/drain-forgot-a-left-out-drive.md): A drain said "empty" while one of its node's drives was left out
 - [reads-took-objects-off-a-drive.md](bugs/reads-took-objects-off-a-drive.md): Reads alone took labelled objects off a full drive
 - [quotas-off-after-a-wipe.md](bugs/quotas-off-after-a-wipe.md): No quota is enforced after a wipe while a meta server is gone
 - [no-copies-onto-empty-drives.md](bugs/no-copies-onto-empty-drives.md): Repairs and drains stopped, though the drives were nearly empty

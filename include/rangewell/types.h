@@ -194,11 +194,12 @@ struct NodeStatus {
   uint64_t bytes_written = 0;
   uint64_t read_rate = 0;  // Bytes in the last second.
   uint64_t write_rate = 0;
-  uint64_t incoming = 0;     // Replicas that are being written or copied to it.
-  uint64_t stranded = 0;     // Replicas that its drain has nowhere to put.
-  bool reached = true;       // False if a meta server that hears it has not got through to its address.
-  bool restarting = false;   // It is not up, but has lately said that it will be back with its replicas.
-  uint32_t held_shards = 0;  // Those in which it has objects that the pool cannot vouch for.
+  uint64_t incoming = 0;        // Replicas that are being written or copied to it.
+  uint64_t stranded = 0;        // Replicas that its drain has nowhere to put.
+  bool reached = true;          // False if a meta server that hears it has not got through to its address.
+  bool restarting = false;      // It is not up, but has lately said that it will be back with its replicas.
+  bool drive_left_out = false;  // It has been drained, but for a drive that it had and that the pool awaits.
+  uint32_t held_shards = 0;     // Those in which it has objects that the pool cannot vouch for.
   // What it kept through its last restart,
   uint64_t kept_replicas = 0;
   uint64_t kept_bytes = 0;

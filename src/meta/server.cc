@@ -612,7 +612,13 @@ wire::Description Server::Describe() {
     wire::Description::Node& listed = *description.add_nodes();
     *listed.mutable_heartbeat() = node.heartbeat;
     listed.mutable_heartbeat()->clear_hot();  // The caller may have no right to those keys.
-    if (node.draining()) listed.set_stranded(stranded[node.id]);
+    if (node.draining()) {
+      listed.set_stranded(stranded[node.id]);
+      shards_->ForEach([&](Shard& shard) {
+        if (shard.tenure().open() && shard.tenure().checkpoints().drives().OutlastsDrainOf(node))
+          listed.set_drive_left_out(true);
+      });
+    }
     listed.set_up(node.up());
     listed.set_reached(node.answering());
     listed.set_restarting(loop_.Now() < node.back_by);

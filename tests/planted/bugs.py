@@ -753,6 +753,24 @@ BUGS = [
         "kWitnesses = 0;",
     ),
     Bug(
+        "disks: an object in use leaves memory for a drive that has failed",
+        "src/node/store_disk.cc",
+        "tier_.IsSound(copy->log, Now()) && ",
+        "",
+    ),
+    Bug(
+        "disks: a put evicts if the oldest replicas that a drive has are being read",
+        "src/node/store_room.cc",
+        "kPlacesLastFor = 1s;",
+        "kPlacesLastFor = 1h;",
+    ),
+    Bug(
+        "disks: a drain succeeds while its node's drive is left out",
+        "src/client/operations/drain_operation.cc",
+        "if (node.drive_left_out) {",
+        "if (false) {",
+    ),
+    Bug(
         "shared memory: a client can write the arena",
         "src/io/memory/shared_memory.cc",
         "seals |= F_SEAL_FUTURE_WRITE;",

@@ -118,9 +118,11 @@ PoolStatus DescribeOperation::Combine() const {
       NodeStatus& known = nodes[node.heartbeat().address()];
       const uint64_t stranded = known.stranded + node.stranded();
       const bool reached = known.reached && (node.reached() || !node.up());
+      const bool drive_left_out = known.drive_left_out || node.drive_left_out();
       if (Supersedes(node, known)) known = StatusOf(node);
       known.reached = reached;
       known.stranded = stranded;
+      known.drive_left_out = drive_left_out;
       if (node.up()) up.insert(node.heartbeat().address());
     }
     if (const std::pair informed(up.size(), description->map().version()); informed >= best_informed) {

@@ -160,7 +160,24 @@ void DrainOperation::Follow(const PoolStatus& pool, const NodeStatus& node) {
       {Code::kTimeout, fmt::format("{} still holds {} replicas. The drain goes on: ask again to wait for it",
                                    node_, progress_.replicas_left)});
   if (options_.on_progress) options_.on_progress(progress_);
-  if (progress_.replicas_left == 0) return End({});
+  if (node.drive_left_out) {
+    return EndIfItLasts(
+        {Code::kUnavailable,
+         fmt::format(
+             "the drain cannot finish: {} runs without a drive that it had, and what is on that has not "
+             "been moved. Start a node with it, or give its objects up with `rangewell forget absent`",
+             node_)});
+  }
+  if (progress_.replicas_left == 0) {
+    if (std::ranges::any_of(pool.metas, [](const MetaStatus& meta) { return meta.shards > 0; }))
+      return End({});
+    call_->Set(
+        {Code::kTimeout, fmt::format("{} holds nothing, but no meta server is serving, so none can say "
+                                     "whether one of its drives is left out",
+                                     node_)});
+    obstructed_since_ = kNever;
+    return LookSoon();
+  }
   if (node.held_shards > 0 && progress_.replicas_left == left_before) {
     return EndIfItLasts(
         {Code::kUnavailable,

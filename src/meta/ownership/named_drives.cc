@@ -150,6 +150,17 @@ std::vector<uint64_t> NamedDrives::LongLeftOut() const {
   return ids;
 }
 
+// Just after a restart, the node's earlier run may still count as up, and the last update is out of date.
+bool NamedDrives::OutlastsDrainOf(const NodeInfo& node) const {
+  if (!node.up() || !IsDrained(node)) return false;
+  const NodeList::Drives running = DrivesOf(services_.roster, [&](const NodeInfo& each) {
+    return &each == &node || (each.up() && each.address() != node.address());
+  });
+  return std::ranges::any_of(Unaccounted(Named(), running), [&](const Drive& drive) {
+    return drive.address == StableHash(node.address()) && !IsNeedless(drive);
+  });
+}
+
 // A node that has never dialed this server may still have the drives that were at its address.
 NodeList::Drives NamedDrives::ToForget(const std::string& address) const {
   std::set<uint64_t> unheard;

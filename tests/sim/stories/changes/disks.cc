@@ -113,6 +113,13 @@ class Disks : public Story {
     sim->RunFor(kCheckpointed);
   }
 
+  Status Drain(Program& node) {
+    const auto outcome = std::make_shared<std::optional<Status>>();
+    sim->Drain(0, node, 2min, [outcome](const Status& status) { *outcome = status; });
+    Until([&] { return outcome->has_value(); });
+    return outcome->value_or(Status(Code::kTimeout, ""));
+  }
+
   void BeginWithAClone() {
     BeginWithOneCopy();
     Program& clone = NodeOtherThan(*holder);
@@ -733,6 +740,25 @@ TEST_P(Disks, OneThatIsLeftOutCanBeForgottenBesideItsClone) {
   EXPECT_EQ(CountLeftOut(), 0U);
 }
 
+// A known issue. The pool takes the clone for the original, which has moved.
+TEST_P(Disks, ButAnOriginalThatNeverRanBesideItsCloneIsStillEmptied) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  backup = std::exchange(holder->media, {});
+  sim->RunFor(kLease);
+  Program& clone = NodeOtherThan(*holder);
+  sim->Kill(clone);
+  std::ranges::copy(backup, std::back_inserter(clone.media));
+  sim->Start(clone);
+  ExpectServed(clone);
+  sim->RunFor(kCheckpointed);
+  sim->Start(*holder);
+  ChangeOtherKeys();
+  sim->Kill(clone);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
 TEST_P(Disks, OneThatHasMovedIsNotTakenForAClone) {
   BeginWithOneCopy();
   sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
@@ -803,6 +829,18 @@ TEST_P(Disks, OneThatIsMissingAtAnUpgradeIsAwaited) {
   EXPECT_EQ(CountLeftOut(), 1U);
   StartFromBackup(*holder);
   ExpectServed(*holder);
+}
+
+// A known issue.
+TEST_P(Disks, ButOneThatItsNodeIsNoLongerGivenAtAnUpgradeIsStillEmptied) {
+  BeginWithOneCopy();
+  StopAsAnOlderRelease();
+  LeaveOut();
+  RestartMetas();
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), 0U);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
 }
 
 TEST_P(Disks, NoneIsAwaitedAfterAnUpgradeWithAllOfThem) {
@@ -1031,6 +1069,33 @@ TEST_P(Disks, ADrainWaitsForOneThatIsHeld) {
   EXPECT_TRUE(outcome->value_or(Status(Code::kTimeout, "")).ok());
   sim->Kill(*holder);
   EXPECT_CODE(Read("k"), kOk);
+}
+
+// With the later seeds its node has made a new file in its place.
+TEST_P(Disks, ADrainFailsWhileOneOfItsNodesIsLeftOut) {
+  BeginWithOneCopy();
+  sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
+  backup = std::exchange(holder->media, std::vector<Medium>(GetParam() > 2 ? 1 : 0));
+  sim->Start(*holder);
+  AwaitLease(*holder);
+  EXPECT_EQ(Drain(*holder).code(), Code::kUnavailable);
+  sim->RunFor(kCheckpointed);
+  RestartMetas();
+  EXPECT_EQ(Drain(*holder).code(), Code::kUnavailable);
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+  EXPECT_TRUE(Drain(*holder).ok());
+  sim->Kill(*holder);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+TEST_P(Disks, ButNotForAnotherNodesOrOneThatIsForgotten) {
+  BeginWithOneCopy();
+  Program& added = sim->AddNode();
+  LeaveOut();
+  sim->RunFor(kCheckpointed);
+  if (GetParam() > 2) Forget("absent");
+  EXPECT_TRUE(Drain(GetParam() > 2 ? *holder : added).ok());
 }
 
 TEST_P(Disks, OneThatComesBackCostsItsFellowNothing) {
