@@ -186,6 +186,18 @@ TEST_P(StandIn, AnOlderReleaseFindsNoLeaseForAHeldShardAndThisOneStillDoes) {
   ExpectOnlyItsShardHeld();
 }
 
+// A known issue. If the whole pool goes back to that release, it believes this lease, and serves the shard.
+TEST_P(StandIn, ButItStillFindsOneAfterACrashAsTheHoldBegins) {
+  ChangeItWithoutItsNodeAndGoBack();
+  Until([&] { return first().InDoubt(); });
+  sim->Kill(first());
+  const kept::Control label = StoredLabel();
+  ASSERT_EQ(label.shards_size(), 2);
+  EXPECT_TRUE(label.shards(0).has_last_lease());
+  sim->Start(first());
+  ExpectOnlyItsShardHeld();
+}
+
 // A known issue. A crash just after the release leaves such a label too.
 TEST_P(StandIn, ALabelFromDuringAHoldStillBeginsItAgain) {
   ChangeItWithoutItsNodeAndGoBack();

@@ -596,6 +596,25 @@ TEST_P(Story, ANodeThatHoldsObjectsBackKeepsThemAndEnforcesAQuotaOnTheRest) {
   EXPECT_EQ(BytesHeld(*sim), 6 * kSize);
 }
 
+// A known issue.
+TEST_P(Story, ButItsNamespaceStillExceedsAQuotaByWhatIsHeld) {
+  Begin({.nodes = 2, .metas = 1, .replicas = 1, .shards = 1});
+  for (int i = 0; i < 12; ++i) Put(std::to_string(i), /*replicas=*/2);
+  Program& sleeper = sim->nodes()[0];
+  MakeAbsent(sleeper);
+  sim->Kill(sim->nodes()[1]);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->Resume(sleeper);
+  sim->RunFor(30s);
+  ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
+  sim->RunFor(2min);
+  ASSERT_TRUE(sleeper.InDoubt());
+  EXPECT_EQ(BytesHeld(*sim), 12 * kSize);
+  AcceptTheRiskFor("0");
+  Until([&] { return BytesHeld(*sim) == 2 * kSize; });
+}
+
 // On odd seeds the namespace had no quota before.
 TEST_P(QuotaWithDisks, SoDoesOneThatIsLoweredWhileTheNodeIsAway) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
