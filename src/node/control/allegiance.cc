@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kLongestOverlap = kConfirmedFor + kHeartbeatInterval;
 // A new pool waits longer than this anyway.
 constexpr Duration kOverAfter = kLease;
+constexpr Duration kAwaitLeaderFor = 30s;  // If it is dead, nothing is served meanwhile.
 constexpr size_t kMaxRemembered = 256;
 
 }  // namespace
@@ -69,12 +70,15 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
   servers_[heartbeat.member()] = {
       address,           heartbeat.pool_id(),      {heartbeat.members().begin(), heartbeat.members().end()},
       heartbeat.nodes(), heartbeat.nodes_served(), asked + wire::FromMicros(heartbeat.confirmed_for_us())};
+  NoteLeadsOf(heartbeat.member(), now);
 
   if (heartbeat.pool_id() == pool_id_) answered_at_ = now;
   if (heartbeat.pool_id() != pool_id_) {
     if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
     OtherPool& other = others_.try_emplace(heartbeat.pool_id(), OtherPool{now}).first->second;
     other.servers.insert(address);
+    other.generation = heartbeat.generation();
+    other.has_served |= heartbeat.nodes_served() > 0;
     other.began_later |= heartbeat.saw_pool_begin() && heartbeat.confirmed_for_us() > 0;
   } else if (heartbeat.confirmed_for_us() > 0) {
     const uint64_t founding = founding_;
@@ -87,6 +91,10 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
     });
     WasAlive(asked);
   }
+}
+
+void Allegiance::Stopped(const std::string& server) {
+  std::erase_if(leads_, [&](const auto& lead) { return lead.first.first == server; });
 }
 
 void Allegiance::WasAlive(Time at) {
@@ -131,17 +139,52 @@ Allegiance::Following Allegiance::FollowingOf(uint64_t member, Time now) const {
 }
 
 // All nodes come to the same choice, and stay with servers that serve them unless others have far more nodes.
+bool Allegiance::Following::Outranks(const Following& other) const {
+  return std::tuple(nodes > 2 * other.nodes, nodes_served, members, highest_id) >
+         std::tuple(other.nodes > 2 * nodes, other.nodes_served, other.members, other.highest_id);
+}
+
+// A server that any node refuses serves none, and so loses its leads. So nodes cannot hold out against each
+// other.
+void Allegiance::NoteLeadsOf(uint64_t member, Time now) {
+  const Server& server = servers_.at(member);
+  std::erase_if(leads_, [&](const auto& lead) {
+    const uint64_t leader = lead.second.leader, other = lead.first.second;
+    if (servers_.contains(leader) && servers_.contains(other) && AreColleagues(leader, other)) return true;
+    return now >= lead.second.last_seen + kAwaitLeaderFor ||
+           (lead.first.first == server.address && (leader != member || server.nodes_served == 0));
+  });
+  if (server.pool_id != pool_id_ || server.nodes_served == 0 || now >= server.confirmed_until) return;
+  for (const auto& [id, other] : servers_) {
+    if (other.pool_id != pool_id_ || now >= other.confirmed_until || AreColleagues(member, id)) continue;
+    const Following following = FollowingOf(member, now);
+    if (!following.Outranks(FollowingOf(id, now))) continue;
+    Lead& lead = leads_.try_emplace({server.address, id}, Lead{member, now}).first->second;
+    lead.last_seen = now;
+    lead.following = following;
+  }
+}
+
+// The leader counts as it last was, since it has few nodes for a moment when it is back.
+bool Allegiance::IsPassedOver(uint64_t member, Time now) const {
+  return std::ranges::any_of(leads_, [&](const auto& each) {
+    const Lead& lead = each.second;
+    return each.first.second == member && lead.last_seen > lead.first_seen + kLongestOverlap &&
+           now < lead.last_seen + kAwaitLeaderFor && lead.following.Outranks(FollowingOf(member, now));
+  });
+}
+
 bool Allegiance::IsOutranked(uint64_t member, Time now) const {
   const auto self = servers_.find(member);
-  if (self == servers_.end() || now >= self->second.confirmed_until) return false;
+  if (self == servers_.end()) return false;
+  if (IsPassedOver(member, now)) return true;
+  if (now >= self->second.confirmed_until) return false;
   return std::ranges::any_of(servers_, [&](const auto& other) {
     if (now >= other.second.confirmed_until || AreColleagues(member, other.first) ||
         (pool_id_ != 0 && other.second.pool_id != pool_id_))
       return false;
-    const Following ours = FollowingOf(member, now);
-    const Following theirs = FollowingOf(other.first, now);
-    return std::tuple(theirs.nodes > 2 * ours.nodes, theirs.nodes_served, theirs.members, theirs.highest_id) >
-           std::tuple(ours.nodes > 2 * theirs.nodes, ours.nodes_served, ours.members, ours.highest_id);
+    return !IsPassedOver(other.first, now) &&
+           FollowingOf(other.first, now).Outranks(FollowingOf(member, now));
   });
 }
 
@@ -151,6 +194,10 @@ void Allegiance::Join(const wire::MetaHeartbeat& heartbeat, Time now) {
   pool_id_ = heartbeat.pool_id();
   generation_ = heartbeat.generation();
   others_.erase(pool_id_);
+  // This pool may have been founded in their place, so it is not yet known to be alive beside them.
+  std::erase_if(others_, [&](const auto& other) {
+    return !other.second.has_served && other.second.generation <= generation_ && !other.second.stranger;
+  });
   alive_at_ = now;
   NoteLedger(heartbeat);
 }

@@ -4,7 +4,7 @@
 // ledger, and never alive beside it. It goes over to one that a server has founded only if it has nothing to
 // drop. Any other pool is a stranger's, most likely that of a server with a wrong --ledger. Servers of its
 // own pool that do not know of each other have copies of one ledger, and it obeys only those that have more
-// of the nodes.
+// of the nodes. If those fall silent, it waits a while for them.
 #pragma once
 
 #include <map>
@@ -37,7 +37,8 @@ class Allegiance {
   bool IsStrangerTo(const wire::MetaHeartbeat& heartbeat) const;
 
   void Heard(const wire::MetaHeartbeat& heartbeat, Time now);
-  void WasAlive(Time at);  // A server of its pool was confirmed then or later.
+  void Stopped(const std::string& server);  // It turns connections away, so it is not just silent.
+  void WasAlive(Time at);                   // A server of its pool was confirmed then or later.
   // Towards the server whose latest heartbeat this is. An `empty` node has no replica.
   Stance StanceTo(const wire::MetaHeartbeat& heartbeat, bool empty, Time now) const;
   void Join(const wire::MetaHeartbeat& heartbeat, Time now);
@@ -55,6 +56,8 @@ class Allegiance {
     Time first_heard;
     bool stranger = false;
     std::set<std::string> servers = {};
+    uint64_t generation = 0;
+    bool has_served = false;
     bool began_later =
         false;  // It has served in a ledger that was empty, so it is no backup of an earlier pool.
   };
@@ -64,10 +67,21 @@ class Allegiance {
     uint32_t nodes_served = 0;
     size_t members = 0;
     uint64_t highest_id = 0;
+
+    bool Outranks(const Following& other) const;
+  };
+  // A server that is serving has outranked one with another copy of the ledger.
+  struct Lead {
+    uint64_t leader = 0;
+    Time first_seen;
+    Time last_seen = kLongAgo;
+    Following following = {};
   };
 
   bool AreColleagues(uint64_t one, uint64_t other) const;
   Following FollowingOf(uint64_t member, Time now) const;
+  void NoteLeadsOf(uint64_t member, Time now);
+  bool IsPassedOver(uint64_t member, Time now) const;
   bool IsOutranked(uint64_t member, Time now) const;
   bool HasSameLedger(const wire::MetaHeartbeat& heartbeat) const;
   void NoteLedger(const wire::MetaHeartbeat& heartbeat);
@@ -80,6 +94,7 @@ class Allegiance {
   Time alive_at_ = kLongAgo;            // A server of the pool has been confirmed at this time or later.
   Time answered_at_ = kLongAgo;         // One has answered then, confirmed or not.
   std::map<uint64_t, Server> servers_;  // By their ids as members.
+  std::map<std::pair<std::string, uint64_t>, Lead> leads_;  // By the leader's address and the other's id.
   std::map<uint64_t, OtherPool> others_;
   std::set<uint64_t> left_;  // The earlier pools that it was in.
 };

@@ -178,7 +178,11 @@ void OwnerLinks::Dial(Link& link) {
   link.channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, config_.credentials, link.address),
       [this, &link](wire::Message& message) { Handle(link, message); },
-      [this, &link](const std::string& why) { Closed(link, why); });
+      [this, &link](const std::string& why) {
+        if (!link.answered && loop_.Now() < link.channel->last_heard() + kHeartbeatInterval)
+          allegiance_.Stopped(link.address);
+        Closed(link, why);
+      });
   link.channel->LimitSilence(kSilenceLimit);
   SendHeartbeat(link);
 }

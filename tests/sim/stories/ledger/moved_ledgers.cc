@@ -34,6 +34,19 @@ class MovedLedger : public Story {
     sim->Start(sim->metas()[meta]);
   }
 
+  void BeginWithAServerOnEachFile() {
+    Begin();
+    LedgerService& old = Move();
+    StartOn(0, nullptr);
+    ASSERT_TRUE(Put("k").yes);
+    StartOn(1, &old);
+    sim->RunFor(15s);
+  }
+
+  bool OldFileServesWithin(Duration span) {
+    return sim->RunUntil([&] { return !sim->metas()[1].meta->membership().unproven(); }, span);
+  }
+
   // Every answer goes through the checks.
   void CallByNewClients(Duration span) {
     for (const Instant end = sim->now() + span; sim->now() < end && !sim->violations().any();) {
@@ -176,18 +189,35 @@ TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
   sim->Kill(fresh);
 }
 
-// A known issue: the nodes should stay, and the put succeed.
-TEST_P(MovedLedger, AShortPauseStillSendsTheNodesToAServerOnTheOldFile) {
-  Begin();
-  LedgerService& old = Move();
-  StartOn(0, nullptr);
-  ASSERT_TRUE(Put("k").yes);
-  StartOn(1, &old);
-  sim->RunFor(15s);
-  sim->Pause(sim->metas()[0]);
-  sim->RunFor(5s);
-  sim->Resume(sim->metas()[0]);
-  EXPECT_FALSE(sim->Await(sim->Put(0, "new", kSize, 6s)).ok());
+TEST_P(MovedLedger, APauseSendsNoNodeToAServerOnTheOldFile) {
+  BeginWithAServerOnEachFile();
+  for (const Duration pause : {Duration(1s + GetParam() * 400ms), Duration(GetParam() * 3s)}) {
+    sim->Pause(sim->metas()[0]);
+    EXPECT_FALSE(OldFileServesWithin(pause));
+    sim->Resume(sim->metas()[0]);
+    const Call& put = sim->Put(0, std::to_string(pause.count()), kSize, 6s);
+    EXPECT_FALSE(OldFileServesWithin(10s));
+    EXPECT_TRUE(sim->Await(put).yes);
+  }
+}
+
+TEST_P(MovedLedger, NorDoesAStallOfTheNewFile) {
+  BeginWithAServerOnEachFile();
+  Cut(sim->metas()[0].id(), sim->ledger().place().id);
+  EXPECT_FALSE(OldFileServesWithin(GetParam() * 3s));
+  Heal();
+  EXPECT_FALSE(OldFileServesWithin(10s));
+  EXPECT_TRUE(Put("new").yes);
+}
+
+// An operator who means to change files does just this. Odd seeds leave no host to say that the server is
+// gone.
+TEST_P(MovedLedger, TheNodesGoToTheOldFileOnceTheOtherServerIsGone) {
+  BeginWithAServerOnEachFile();
+  const bool lose_power = GetParam() % 2 == 1;
+  sim->Kill(sim->metas()[0], lose_power);
+  EXPECT_TRUE(OldFileServesWithin(lose_power ? 35s : 4s));
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
 // The versions of the two files' maps say nothing about each other.
