@@ -39,7 +39,7 @@ struct LogState {
 
   wire::LogHead head;
   std::map<uint64_t, NodeListPtr> lists;                     // Those that the head refers to.
-  std::shared_ptr<const wire::RecentTombstones> last_batch;  // If it is of this epoch.
+  std::shared_ptr<const wire::RecentTombstones> last_batch;  // Once this owner has written or read it.
 };
 
 }  // namespace rangewell::meta

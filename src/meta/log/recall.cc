@@ -132,8 +132,9 @@ wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire:
     if (histories.size() == 1 && !ordered)
       recalled = RecallFromFork(*mark, FirstEpochApart(log, histories.back()), all);
     base = std::max(base, needs.synced);
-    // Without a checkpoint, this log's own changes have left no tombstones for disks.
-    const bool had_no_disks = !ordered && !log.head.has_checkpoint();
+    // Without a checkpoint, this log's own changes have left no tombstones for disks. A history that goes on
+    // from it speaks for those too.
+    const bool had_no_disks = histories.size() == 1 && !ordered && !log.head.has_checkpoint();
     oldest_label = std::max(oldest_label, had_no_disks ? all : needs.label.value_or(all));
   }
   if (histories.empty()) return {};

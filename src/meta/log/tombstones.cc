@@ -80,7 +80,8 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
   if (!leftovers && head->first_batch() == head->next_batch()) return;
 
   const auto found = std::make_shared<std::deque<Batch>>();
-  auto take = [this, head, found](const ledger::Cell& cell) {
+  const auto last = std::make_shared<wire::TombstoneBatch>();
+  auto take = [this, head, found, last](const ledger::Cell& cell) {
     const uint64_t number = keys::LastNumberOf(cell.key);
     if (number < head->first_batch() || number >= log_.draft().head.next_batch())
       return services_.writer.Write({cell.key});
@@ -88,9 +89,10 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
     if (number >= head->next_batch() || !ParseChecked(cell, stored)) return;
     for (const wire::Tombstone& tombstone : stored.tombstones()) Note(tombstone, number);
     found->push_back(Summarize(number, stored));
+    if (number + 1 == head->next_batch()) *last = std::move(stored);
   };
-  auto done = [this, head, found, on_loaded = std::move(on_loaded)] {
-    Loaded(*head, std::move(*found));
+  auto done = [this, head, found, last, on_loaded = std::move(on_loaded)] {
+    Loaded(*head, std::move(*found), *last);
     on_loaded();
   };
   loading_ = true;
@@ -102,7 +104,8 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
 }
 
 // `head` is as it was when the load began.
-void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
+void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found,
+                        const wire::TombstoneBatch& last) {
   scan_.reset();
   turn_.reset();
   loading_ = false;
@@ -110,7 +113,7 @@ void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
   for (const Batch& batch : found) missing ^= batch.token;
   batches_.insert(batches_.begin(), std::make_move_iterator(found.begin()),
                   std::make_move_iterator(found.end()));
-  if (missing == 0) return;
+  if (missing == 0) return OfferLoadedBatch(last);
 
   spdlog::error(
       "the ledger has lost tombstones of shard {}, so nodes that have missed a change drop that shard",
@@ -121,6 +124,24 @@ void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
   log.BarLabelsBefore(StampAt(log_.epoch(), kLongAgo));
   log.head.set_trusted_from(log_.epoch());
   log.head.set_batch_tokens(log.head.batch_tokens() ^ missing);
+}
+
+// This owner's first marks have taken the place of those that had it.
+void Tombstones::OfferLoadedBatch(const wire::TombstoneBatch& last) {
+  if (last.tombstones().empty() || log_.draft().last_batch ||
+      services_.membership.map().shards_size() > kMostShardsWithLastBatch)
+    return;
+  LogState& log = log_.Amend();
+  Stamp since;  // The base stands for those that have been dropped.
+  for (size_t i = 0; i + 1 < batches_.size(); ++i)
+    since = std::max(since, Stamp{batches_[i].logged.epoch, batches_[i].logged.time + 1});  // As in Add.
+  auto recent = std::make_shared<wire::RecentTombstones>();
+  // The entry at which the earlier batches end is not stored. A log that has this later one has them too.
+  *recent->mutable_since() = log.head.end_of_batches();
+  wire::SetStamp(recent->mutable_since()->mutable_logged(),
+                 std::min(since, wire::StampOf(log.head.end_of_batches().logged())));
+  *recent->mutable_tombstones() = last.tombstones();
+  log.last_batch = std::move(recent);
 }
 
 size_t Tombstones::MostBatches() const {

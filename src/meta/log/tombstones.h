@@ -60,7 +60,8 @@ class Tombstones {
   bool Ends(KeyHash hash, Stamp version) const;
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
-  void Loaded(const wire::LogHead& head, std::deque<Batch> found);
+  void Loaded(const wire::LogHead& head, std::deque<Batch> found, const wire::TombstoneBatch& last);
+  void OfferLoadedBatch(const wire::TombstoneBatch& last);
   void Added(const wire::Tombstone& tombstone, Stamp logged);
   void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;

@@ -103,6 +103,59 @@ TEST_P(Witnesses, SoItDoesIfTheBackupIsOlderThanAllThatTheyRemember) {
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
+TEST_P(Witnesses, SoItDoesIfAnEarlierOwnerPutItsTombstoneInABatch) {
+  BeginWithASleeper();
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").yes);
+  LogTombstones(40);
+  RestartMetas();
+  sim->RunFor(10s);
+  for (int times = 0; times < 2; ++times) GoBackTo(before);
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+// It is the last tombstone of the last batch but one.
+TEST_P(Witnesses, ALostRemoveFromJustBeforeThatBatchIsNotUndone) {
+  Begin({.nodes = 6, .metas = 1, .shards = 1});
+  PutBoth(6);
+  LedgerService::Contents before = sim->ledger().contents();
+  MakeAbsent(sim->nodes()[5]);
+  LogTombstones(31);
+  sim->Pause(first());
+  sim->RunFor(20s);
+  ASSERT_TRUE(Remove("removed").yes);
+  ASSERT_TRUE(Head("removed").tombstones().empty());
+  LogTombstones(40);
+  RestartMetas();
+  sim->RunFor(10s);
+  GoBackTo(std::move(before));
+  ExcuseDrop(first(), "k");
+  Return();
+  Restart(sim->nodes()[5]);
+}
+
+// The other nodes followed one history, and a disk tells of another. Neither has changed anything.
+TEST_P(Witnesses, TwoHistoriesWithoutAChangeCostADiskNothingAfterAWipe) {
+  BeginWithAStoppedNode(3);
+  const LedgerService::Contents before = sim->ledger().contents();
+  sim->Pause(sim->nodes()[2]);
+  RestartMetas();
+  sim->RunFor(30s);
+  sim->Kill(sim->nodes()[1]);
+  sim->ReplaceLedger(before);
+  RestartMetas();
+  sim->Resume(sim->nodes()[2]);
+  sim->RunFor(30s);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->Start(sim->nodes()[1]);
+  sim->RunFor(30s);
+  sim->Start(first());
+  sim->RunFor(20s);
+  EXPECT_TRUE(first().Doubts(kept));
+}
+
 TEST_P(Witnesses, ALostRemoveThatTheyHadNoRoomForIsNotUndone) {
   BeginWithASleeper();
   LedgerService::Contents before = sim->ledger().contents();
