@@ -4,6 +4,19 @@ namespace rangewell::node {
 namespace {
 
 constexpr int kMostShardsWithHistories = 256;  // A label is written every few seconds.
+constexpr uint64_t kMostBytesOfTombstones = 128 * kKiB;
+
+// A repair that learns of a change from a mark without them empties the shard wherever it was missed.
+void KeepTombstonesWithin(uint64_t bytes, std::vector<std::string> by_shard, kept::Control& control) {
+  constexpr uint64_t kFraming = 12;  // A tag, a length, and the growth of the two lengths around them.
+  for (int i = 0; i < control.shards_size(); ++i) {
+    if (by_shard[i].empty() || by_shard[i].size() + kFraming > bytes ||
+        control.shards(i).past().bounds().empty())
+      continue;
+    bytes -= by_shard[i].size() + kFraming;
+    control.mutable_shards(i)->mutable_past()->set_recent(std::move(by_shard[i]));
+  }
+}
 
 // A repair awaits the members of the last two views that have any.
 void DropOldViews(kept::Shard& shard) {
@@ -39,8 +52,9 @@ void HideLease(kept::Shard& shard) {
 void HideAllLeases(kept::Control& control) { std::ranges::for_each(*control.mutable_shards(), HideLease); }
 
 std::string EncodeLabelControl(kept::Control control, const storage::Geometry& drive) {
+  std::vector<std::string> tombstones;
   for (kept::Shard& shard : *control.mutable_shards()) {
-    shard.mutable_past()->clear_recent();
+    tombstones.emplace_back().swap(*shard.mutable_past()->mutable_recent());
     if (control.shards_size() > kMostShardsWithHistories) DropHistory(shard);
     if (shard.has_hold()) HideLease(shard);
   }
@@ -49,6 +63,9 @@ std::string EncodeLabelControl(kept::Control control, const storage::Geometry& d
     if (control.ByteSizeLong() <= room) break;
     std::ranges::for_each(*control.mutable_shards(), shorten);
   }
+  // They leave room for the replicas' names even in half of a label's place, as beside a bad block.
+  const uint64_t spare = room / 4 - std::min<uint64_t>(room / 4, control.ByteSizeLong());
+  KeepTombstonesWithin(std::min(spare, kMostBytesOfTombstones), std::move(tombstones), control);
   return control.SerializeAsString();
 }
 

@@ -26,6 +26,7 @@ void WitnessChanges(kept::Control& label, const kept::Control& now) {
     shard.set_term(now.shards(i).term());
     *shard.mutable_mark() = now.shards(i).mark();
     *shard.mutable_past() = now.shards(i).past();
+    shard.mutable_past()->clear_recent();  // It must stand for the changes after this node's last label too.
   }
 }
 

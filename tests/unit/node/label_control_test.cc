@@ -52,6 +52,27 @@ TEST(LabelControl, FitsHoweverManyViewsARollingRestartLeaves) {
   EXPECT_EQ(shard.mark().views(1).id().index(), 30U);
 }
 
+TEST(LabelControl, HasTombstonesOnlyInRoomThatNothingElseNeeds) {
+  for (const int shards : {1, 256, 1024}) {
+    for (const int views : {1, 8}) {
+      kept::Control plain = ControlWith(shards, views);
+      for (kept::Shard& shard : *plain.mutable_shards()) shard.mutable_past()->set_bounds("bounds");
+      kept::Control full = plain;
+      for (kept::Shard& shard : *full.mutable_shards()) shard.mutable_past()->mutable_recent()->resize(2800);
+      for (const uint64_t bytes : {uint64_t{storage::kMinDriveBytes}, uint64_t{1} << 40}) {
+        const auto drive = storage::Geometry::For(bytes, /*log_id=*/1);
+        const std::string without = EncodeLabelControl(plain, drive), with = EncodeLabelControl(full, drive);
+        EXPECT_LE(with.size(), without.size() + 128 * kKiB);
+        EXPECT_LE(with.size(), std::max(without.size(), drive.label_blocks * storage::kBlockBytes / 4));
+        kept::Control stored = DecodeLabelControl(with);
+        EXPECT_TRUE(shards > 1 || stored.shards(0).past().recent() == full.shards(0).past().recent());
+        for (kept::Shard& shard : *stored.mutable_shards()) shard.mutable_past()->clear_recent();
+        EXPECT_TRUE(stored.SerializeAsString() == without);
+      }
+    }
+  }
+}
+
 TEST(LabelControl, ThatHasNoRoomForWitnessesVouchesForNone) {
   const kept::Shard shard = AsTheSmallestDriveHasIt(ControlWith(kMaxShards, 30));
   ASSERT_EQ(shard.mark().views_size(), 1);

@@ -34,6 +34,23 @@ class Witnesses : public Story {
     sim->Kill(first());
   }
 
+  // The third node holds both keys too, in memory. The second knew of the remove, and has failed.
+  void BeginWithAHeldDiskAndARemoveThatOnlyADiskKnows(int later_changes) {
+    BeginWithAStoppedNode(3);
+    MakeAbsent(sim->nodes()[2]);
+    ASSERT_TRUE(Remove("removed").ok());
+    if (later_changes > 0) LogTombstones(later_changes);
+    sim->RunFor(7s);
+    sim->Kill(sim->nodes()[1]);
+    sim->ReplaceLedger({});
+    RestartMetas();
+    sim->Resume(sim->nodes()[2]);
+    sim->RunFor(20s);
+    sim->Start(first());
+    Until([&] { return first().Doubts(kept); });
+    sim->RunFor(5s);
+  }
+
   // After a cold takeover, each of these logs a tombstone.
   void LogTombstones(int count) {
     RestartMetas();
@@ -280,20 +297,20 @@ TEST_P(Witnesses, NorDoesADiskThatIsAlreadyHeldWhenThoseAreLost) {
   EXPECT_CODE(Read("removed", 1, 20s), kMiss);
 }
 
-// A known issue. A label has its node's mark, but not the tombstones in that.
-TEST_P(Witnesses, AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfOneLostRemove) {
-  BeginWithAStoppedNode(3);
-  MakeAbsent(sim->nodes()[2]);
-  ASSERT_TRUE(Remove("removed").ok());
-  sim->RunFor(7s);
-  sim->Kill(sim->nodes()[1]);
-  sim->ReplaceLedger({});
-  RestartMetas();
-  sim->Resume(sim->nodes()[2]);
-  sim->RunFor(20s);
-  sim->Start(first());
-  Until([&] { return first().Doubts(kept); });
-  sim->RunFor(5s);
+TEST_P(Witnesses, AHeldDiskLosesOnlyThatKeyWhenAnotherDiskTellsOfALostRemove) {
+  BeginWithAHeldDiskAndARemoveThatOnlyADiskKnows(/*later_changes=*/0);
+  sim->Start(sim->nodes()[1]);
+  sim->RunFor(30s);
+  EXPECT_TRUE(first().Doubts(kept) && sim->nodes()[2].Doubts(kept));
+  AcceptTheRiskFor("k");
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+  EXPECT_CODE(Read("removed", 1, 20s), kMiss);
+  for (Program& node : sim->nodes()) Until([&] { return !node.Holds(removed); });
+}
+
+// A known issue. The disk's label no longer says which key that was.
+TEST_P(Witnesses, AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfManyLostChanges) {
+  BeginWithAHeldDiskAndARemoveThatOnlyADiskKnows(/*later_changes=*/64);
   ExcuseDrop(first(), "k");
   sim->Start(sim->nodes()[1]);
   const auto dropped = [&](const Program& node) { return !node.node->store().Find(kept); };
@@ -302,6 +319,25 @@ TEST_P(Witnesses, AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfOneLostRemove) {
   sim->RunUntil(either, 30s);  // The checker may end the run at the first node's drop.
   EXPECT_TRUE(either());
   sim.reset();
+}
+
+// A known issue. The backup's history and the witnesses' went on apart, so no tombstone of one fits the
+// other.
+TEST_P(Witnesses, ADiskIsStillEmptiedForOneRemoveIfTheBackupIsOfAnotherHistory) {
+  BeginWithAStoppedNode(3);
+  for (int i = 1; i < 3; ++i) sim->Pause(sim->nodes()[i]);
+  sim->RunFor(20s);
+  LedgerService::Contents unwitnessed = sim->ledger().contents();
+  sim->ReplaceLedger({});
+  RestartMetas();
+  for (int i = 1; i < 3; ++i) sim->Resume(sim->nodes()[i]);
+  sim->RunFor(20s);
+  ASSERT_TRUE(Remove("removed").ok());
+  sim->ReplaceLedger(std::move(unwitnessed));
+  sim->RunFor(20s);
+  ExcuseDrop(first(), "k");
+  Return();
+  EXPECT_TRUE(copied_back || !first().node->store().Find(kept));
 }
 
 TEST_P(Witnesses, ARunningServerVouchesForTheDiskOfItsOnlyNode) {
