@@ -27,6 +27,15 @@ uint64_t FirstEpochApart(const LogState& log, const LogState& other) {
   return remembers_parting && first != UINT64_MAX ? first : 0;
 }
 
+// Whether the other began with a repair, after all of this log. It has then left tombstones for nodes that it
+// could not name, as far as its bounds say.
+bool BeganAfter(const LogState& other, const LogState& log) {
+  const uint64_t first = FirstEpochApart(other, log);
+  return first > log.position().epoch() && std::ranges::any_of(other.head.gaps(), [&](const wire::Gap& gap) {
+           return gap.members() > 0 && gap.epoch() == first;
+         });
+}
+
 // A fork's tombstones vouch for nobody. But they still end what was put before the log went its own way, and
 // the nodes that have followed the log may be serving that.
 wire::RecentTombstones RecallFromFork(const wire::Mark& mark, uint64_t apart, Stamp now) {
@@ -127,14 +136,15 @@ wire::RecentTombstones MakeUpForLostEntries(LogState& log, std::span<const wire:
     const auto contains = [&](const LogState& each) { return each.Contains(*mark); };
     if (contains(log) || std::ranges::any_of(histories, contains)) continue;
     histories.emplace_back(LogState::Of(*mark)).RaiseFloor(wire::StampOf(mark->floor()));
-    const bool ordered = histories.size() == 1 && AreOrdered(histories.back(), log);
+    const bool joins = histories.size() == 1 && AreOrdered(histories.back(), log);
+    const bool ordered = joins || (histories.size() == 1 && BeganAfter(histories.back(), log));
     const Needs needs = Recall(log, *mark, ordered ? &recalled : nullptr);
     if (histories.size() == 1 && !ordered)
       recalled = RecallFromFork(*mark, FirstEpochApart(log, histories.back()), all);
     base = std::max(base, needs.synced);
     // Without a checkpoint, this log's own changes have left no tombstones for disks. A history that goes on
     // from it speaks for those too.
-    const bool had_no_disks = histories.size() == 1 && !ordered && !log.head.has_checkpoint();
+    const bool had_no_disks = histories.size() == 1 && !joins && !log.head.has_checkpoint();
     oldest_label = std::max(oldest_label, had_no_disks ? all : needs.label.value_or(all));
   }
   if (histories.empty()) return {};

@@ -51,6 +51,23 @@ class Witnesses : public Story {
     sim->RunFor(5s);
   }
 
+  void BeginWithARestoreAfterAWipe(int later_changes) {
+    BeginWithAStoppedNode(3);
+    for (int i = 1; i < 3; ++i) sim->Pause(sim->nodes()[i]);
+    sim->RunFor(20s);
+    LedgerService::Contents unwitnessed = sim->ledger().contents();
+    sim->ReplaceLedger({});
+    RestartMetas();
+    for (int i = 1; i < 3; ++i) sim->Resume(sim->nodes()[i]);
+    sim->RunFor(20s);
+    ASSERT_TRUE(Remove("removed").ok());
+    if (later_changes > 0) Remove("k");  // So that nothing sound is left to lose.
+    for (int i = 0; i < later_changes; ++i) Remove("other " + std::to_string(i));
+    sim->ReplaceLedger(std::move(unwitnessed));
+    if (GetParam() > 2) RestartMetas();
+    sim->RunFor(20s);
+  }
+
   // After a cold takeover, each of these logs a tombstone.
   void LogTombstones(int count) {
     RestartMetas();
@@ -321,23 +338,20 @@ TEST_P(Witnesses, AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfManyLostChanges) 
   sim.reset();
 }
 
-// A known issue. The backup's history and the witnesses' went on apart, so no tombstone of one fits the
-// other.
-TEST_P(Witnesses, ADiskIsStillEmptiedForOneRemoveIfTheBackupIsOfAnotherHistory) {
-  BeginWithAStoppedNode(3);
-  for (int i = 1; i < 3; ++i) sim->Pause(sim->nodes()[i]);
-  sim->RunFor(20s);
-  LedgerService::Contents unwitnessed = sim->ledger().contents();
-  sim->ReplaceLedger({});
-  RestartMetas();
-  for (int i = 1; i < 3; ++i) sim->Resume(sim->nodes()[i]);
-  sim->RunFor(20s);
-  ASSERT_TRUE(Remove("removed").ok());
-  sim->ReplaceLedger(std::move(unwitnessed));
-  sim->RunFor(20s);
-  ExcuseDrop(first(), "k");
+// The backup ends with entries that no node saw, so the history after the wipe does not go on from it.
+TEST_P(Witnesses, RestoringAWipedLedgerCostsOnlyWhatWasRemovedMeanwhile) {
+  BeginWithARestoreAfterAWipe(/*later_changes=*/0);
   Return();
-  EXPECT_TRUE(copied_back || !first().node->store().Find(kept));
+  AcceptTheRiskFor("k");
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+  EXPECT_CODE(Read("removed", 1, 20s), kMiss);
+  Until([&] { return ServesTheOtherKey(); });
+}
+
+TEST_P(Witnesses, NorDoesItUndoARemoveThatTheyHadNoRoomFor) {
+  BeginWithARestoreAfterAWipe(/*later_changes=*/64);
+  Return();
+  EXPECT_FALSE(first().node->store().Find(removed));
 }
 
 TEST_P(Witnesses, ARunningServerVouchesForTheDiskOfItsOnlyNode) {
