@@ -894,8 +894,8 @@ BUGS = [
     Bug(
         "the log: a missing batch of tombstones is overlooked",
         "src/meta/log/tombstones.cc",
-        "if (missing == 0) return;",
-        "if (missing != 1) return;",
+        "if (missing == 0) return",
+        "if (missing != 1) return",
     ),
     Bug(
         "the log: a tombstone does not raise the floor",
