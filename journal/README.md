@@ -504,6 +504,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
+- [views-in-lent-slabs.md](bugs/views-in-lent-slabs.md): Views in lent slabs keep a second namespace's puts out
 - [views-outgrew-the-label.md](bugs/views-outgrew-the-label.md): A rolling restart lost objects when its views outgrew a small drive's label
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
 - [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`

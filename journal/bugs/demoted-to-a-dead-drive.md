@@ -14,5 +14,6 @@ A repair, a promotion or a quota takes an outgoing replica's memory only if its 
 **The cost.** For a minute after a damaged copy, a put that outruns the drive evicts the least recently used replica, where it could have sent one in use back to the drive. A namespace exceeds its quota by what is waived.
 
 **What is left.** Nothing shows that a drive has died until a request fails. That takes up to 5 s, which is the time between labels.
+The tester's script now loses none of the 20, nor with a quota that is set after the failure. With one that is set before, it still loses 14. By reading, those had [left memory for the quota](../quotas-and-disks.md#the-price) while the drive was sound.
 
 **The tests.** `NoPutSendsAnObjectInUseToADriveThatHasFailed` and those that follow it.

@@ -29,3 +29,12 @@ tests of pages in a socket now use a pool without a secret, and that of a slow r
 Rings would have to be counted too: bytes that had been spliced from a `memfd` outlived `MADV_REMOVE`.
 
 What remains is never to give up a slab that a client has seen, and then memory could not pass between namespaces or past a revocation. So the only fix is to share nothing with such a client, which is the default.
+
+**A third trial** built the count: [old-slabs-kept.patch](old-slabs-kept.patch) hands no slab over while `inotify` shows that more than an eighth of the node is kept.
+
+| The client keeps | Without it | With it |
+| --- | --- | --- |
+| Descriptors, of a node of 32 MiB | 76 MiB | No more than 32, so its test passes |
+| Pages in pipes, of a node of 8 MiB | 18 MiB | 18 MiB |
+
+So it passes the old test and stops no hostile client, while one paused client could end everybody's sharing. It was undone. `test_nor_can_it_keep_their_pages_in_pipes` now shows the second way.

@@ -118,6 +118,7 @@ def test_nor_does_another_namespace_get_the_later_slabs_of_a_lent_object(cluster
             left -= taken
         with kept_in_a_pipe(reader) as read_pipe:
             await_end_of_answer(cluster)
+            assert ours.remove("k", PATIENCE)
             for key in range(80):
                 assert theirs.put(str(key), b"B" * MIB, PATIENCE)
             assert set(read_pipe()) == set(b"A")
