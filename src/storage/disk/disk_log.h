@@ -174,7 +174,7 @@ class DiskLog {
   bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
   void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
               int error);
-  void Probe(const std::vector<Drive::Transfer>& transfers, const std::function<bool()>& check);
+  void Probe(uint64_t blocks, uint64_t segment);
   void NoteAnswer();
 
   Owner& owner_;

@@ -72,7 +72,7 @@ void DiskLog::EndRead(uint64_t number, const QueuedRead& read, int error) {
   } else if (!stalled_ || owner_.Now() < read.asked + kStalledAfter) {
     NoteAnswer();
   } else if (!std::exchange(probing_, true)) {
-    Probe(read.transfers, read.check);
+    Probe(std::min<uint64_t>(BlocksFor(read.bytes), geometry_.segment_blocks), /*segment=*/0);
   }
   std::unique_lock lock(reads_mutex_);
   bytes_submitted_ -= read.bytes;
@@ -107,13 +107,16 @@ void DiskLog::Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers
   });
 }
 
-// No reader gets anything from a drive that answers only once they have been given up. `check` has the
-// buffer.
-void DiskLog::Probe(const std::vector<Drive::Transfer>& transfers, const std::function<bool()>& check) {
-  drive_->Submit(transfers, [this, transfers, check, began = owner_.Now()](int) {
-    probing_ = stalled_ && owner_.Now() >= began + kStalledAfter;
-    probing_ ? Probe(transfers, check) : NoteAnswer();
-  });
+// No reader gets anything from a drive that answers only once they have been given up. Each probe is at a new
+// place, since only a few blocks may be slow, and at one that has been written, or it might not reach the
+// device.
+void DiskLog::Probe(uint64_t blocks, uint64_t segment) {
+  const auto buffer = std::make_shared<BlockBuffer>(blocks);
+  drive_->Submit({{Drive::Transfer::kRead, geometry_.OffsetOf(segment, 0), buffer->bytes()}},
+                 [this, buffer, blocks, segment, began = owner_.Now()](int) {
+                   probing_ = stalled_ && owner_.Now() >= began + kStalledAfter;
+                   probing_ ? Probe(blocks, (segment + 1) % segments_begun_) : NoteAnswer();
+                 });
 }
 
 void DiskLog::NoteAnswer() {

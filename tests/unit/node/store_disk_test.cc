@@ -815,6 +815,21 @@ TEST_F(StoreWithDisk, ADriveStaysStalledUntilItAnswersInTime) {
   EXPECT_TRUE(!log.stalled() && ReadFromDisk(0));
 }
 
+TEST_F(StoreWithDisk, OneSlowBlockDoesNotKeepItStalled) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 100) Put();
+  storage::DiskLog& log = OnDisk(0)->log;
+  drives_[0]->fails_read = [&, slow = OffsetOf(0)](uint64_t offset) {
+    if (offset <= slow) now_ += 7s;
+    return false;
+  };
+  const DiskRead read(OnDisk(0), {{0, kSize}});
+  log.CountStill();
+  log.GiveUpReads();
+  for (int i = 0; i < 5 && !drives_[0]->pending.empty(); ++i) drives_[0]->RunOne(0);
+  EXPECT_TRUE(!log.stalled() && ReadFromDisk(1));
+}
+
 // A known issue.
 TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsStillNotGivenUp) {
   Start(4 * kMiB, 16 * kMiB);
