@@ -7,5 +7,6 @@
 **The cause.** The error of a move's read was taken for that of its write. That rested the drive, and failed every object in the same megabyte.
 
 **The fix.** Each read of a move is submitted by itself, and tried three times. If it still fails, only its own object is not carried on. It stays readable in its old place until the log reaches that.
+A move whose *write* fails is now due again after the drive's rest. On a drive with segments of 1 MiB, the failed writes can use up the room for that: 3 of 30 neighbours were still overwritten in a trial, against 11 before.
 
-**The test.** `ABadBlockCostsOnlyItsObject` and `AReadThatFailsOnceCostsNothing`. Both failed without the fix.
+**The test.** `ABadBlockCostsOnlyItsObject`, `AReadThatFailsOnceCostsNothing` and `AMoveWhoseWriteFailsIsMadeAgain`. All failed without the fix.

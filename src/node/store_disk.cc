@@ -44,7 +44,7 @@ bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier:
 storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival, size_t page_count,
                                                           DiskTier::Saving saving) {
   const DiskTier::Amount coming =
-      tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() : tier_.declined());
+      tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() + tier_.held_up() : tier_.declined());
   // On small drives, more would be overwritten before it had left memory.
   const size_t ahead = std::min<uint64_t>(store_.arena_->page_count() / kOutgoingOneIn,
                                           tier_.capacity() / 2 / store_.arena_->page_size());
@@ -146,7 +146,13 @@ std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
     if (object && !log.Accepts(*replica, *object->manifest())) {
       tier_.Decline(*replica);
     } else if (Replica* used = tier_.NextToMove(log, replica)) {
-      if (log.Accepts(*used, *tier_.Open(*used)->manifest)) return tier_.BeginMoving(*used);
+      const DiskLog::When when = log.Affords(*tier_.Open(*used));
+      if (when == DiskLog::When::kNow) return tier_.BeginMoving(*used);
+      if (when == DiskLog::When::kNever) continue;
+      // Smaller saves would take the budget as it came, and overwrite it.
+      tier_.NoteUse(*used);
+      if (!object) break;
+      tier_.Decline(*replica);
     } else if (object) {
       return tier_.BeginSaving(*replica, *object, log);
     } else {
@@ -166,7 +172,11 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   std::lock_guard lock(store_.mutex_);
   succeeded &= !job.copy->log.closed();  // The last label may have been made without it.
   Replica* replica = tier_.Find(job.from ? *job.from : *job.copy);
-  if (replica == nullptr || (job.from && !succeeded)) return;
+  if (replica == nullptr) return;
+  if (job.from && !succeeded) {
+    if (job.from->log.resting()) tier_.NoteUse(*replica);  // Its write failed, so it is tried again.
+    return;
+  }
   if (job.from) return tier_.Moved(*replica, job.copy), NoteSharing(*replica);
   if (!succeeded) return tier_.EraseCopy(*replica);
   const Arrival why = WhySaving(replica->version);

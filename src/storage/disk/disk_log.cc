@@ -60,6 +60,14 @@ bool DiskLog::Accepts(const Replica& replica, const Manifest& manifest) {
   return allowed;
 }
 
+DiskLog::When DiskLog::Affords(const DiskCopy& to_move) {
+  const uint64_t bytes = BlocksOf(to_move.manifest->parts()) * kBlockBytes;
+  if (wear_.Allows(bytes, /*ever_read=*/true, owner_.Now())) return When::kNow;
+  if (!wear_.CouldAllow(bytes)) return When::kNever;
+  spent_until_ = owner_.Now() + kSpentFor;
+  return When::kLater;
+}
+
 void DiskLog::Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> done) {
   recovering_ = true;
   ScanDrive(
@@ -93,8 +101,8 @@ void DiskLog::Pump() {
     if (write->blocks > 0) Submit(write);
     if (!segment_full) continue;
     if (!writes_.empty()) return;  // Its summary lists only what has been written.
-    WriteSummary();
-    summary_.clear();
+    WriteLastSummary(std::make_shared<LastSummary>(
+        LastSummary{segments_begun_ - 1, next_block_, std::exchange(summary_, {})}));
     summary_bytes_ = kEmptySummaryBytes;
     next_block_ = summarized_ = 0;
     summary_is_bad_ = false;
@@ -223,6 +231,19 @@ void DiskLog::WriteSummary(Drive::Done then) {
   WriteFrame(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then));
 }
 
+// If it fails, it is written again before each label, until its blocks prove to be bad.
+void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary) {
+  if (summary->sequence + geometry_.segment_count < segments_begun_) return;
+  BlockBuffer frame = EncodeSummary(geometry_, {summary->sequence, run_}, summary->listings);
+  RW_CHECK(summary->data_blocks + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
+  WriteFrame(geometry_.OffsetOf(summary->sequence, geometry_.segment_blocks), std::move(frame),
+             [this, summary](int error) {
+               if (error == 0) return;
+               summary->failures += std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
+               if (summary->failures < kFailuresOfABadBlock) failed_summaries_.push_back(summary);
+             });
+}
+
 void DiskLog::WriteLabel(const std::function<Label()>& make) {
   const uint64_t saves = saves_;
   drive_->Post([this, saves, label = make()]() mutable {
@@ -255,6 +276,7 @@ void DiskLog::ContinueLabels() {
   const auto write = [this, label](const Drive::Done& then) {
     FlushAnd([this, label, then](int error) { error != 0 ? then(error) : WriteLabelFrame(*label, then); })(0);
   };
+  for (const auto& summary : std::exchange(failed_summaries_, {})) WriteLastSummary(summary);
   if (summarized_ < summary_.size() && !summary_is_bad_) return SummarizeAndLabel(write, end);
   // A summary may be on its way.
   Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = [write, end](int) { write(end); }}));
@@ -352,6 +374,7 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
   const Drive::Done end = Awaited([this, write](int error) {
     write->error = error;
     Retire();
+    if (writes_.empty() && !current_) writing_for_ = 0;
     Pump();
   });
   if (write->reads.empty()) return drive_->Submit(std::move(transfers), end);

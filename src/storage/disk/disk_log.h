@@ -50,6 +50,8 @@ class DiskLog {
 
   // For Owner::NextToSave.
   bool Accepts(const Replica& replica, const Manifest& manifest);
+  enum class When { kNow, kLater, kNever };
+  When Affords(const DiskCopy& to_move);
 
   // The rest are for any thread.
   // Before anything is saved. The log goes on from where the drive's last one ended, and not from its start.
@@ -64,6 +66,8 @@ class DiskLog {
   bool resting() const { return away() || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
   // Its reads fail, or its reads or writes have hung for 2 s.
   bool failing() const { return failing_ || still_ > kHungAfter || writes_still_ > kHungAfter; }
+  // It has had writes under way for 2 s without a break.
+  bool lagging() const { return writing_for_ > kHungAfter; }
   // Its budget for writes has lately declined an object.
   bool spent() const { return owner_.Now() < spent_until_.load(); }
   // Makes all that has been saved durable, and then the label. One that is still waiting for the drive is
@@ -139,6 +143,15 @@ class DiskLog {
     Drive::Done then = {};          // Once those before it have too.
   };
 
+  // Of a full segment.
+  struct LastSummary {
+    uint64_t sequence = 0;
+    uint64_t data_blocks = 0;
+    std::vector<Listing> listings;
+    int failures = 0;       // Each after a label that succeeded,
+    uint64_t labelled = 0;  // and that label at the last of them.
+  };
+
   struct QueuedRead {
     DiskPin copy;
     std::vector<Drive::Transfer> transfers;
@@ -157,7 +170,8 @@ class DiskLog {
   void ReadToMove(const DiskCopy& from, uint64_t first, Buffer into, Write& write) const;
   static size_t SummaryBytesOf(const Job& job);
   uint64_t BlocksLeftInSegment() const;
-  void WriteSummary(Drive::Done then = {});
+  void WriteSummary(Drive::Done then);
+  void WriteLastSummary(const std::shared_ptr<LastSummary>& summary);
   void ContinueLabels();
   void SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end);
   void WriteLabelFrame(const Label& label, const Drive::Done& then);
@@ -201,6 +215,7 @@ class DiskLog {
   std::atomic<int> still_ = 0;
   std::atomic<int> writes_waiting_ = 0;  // With flushes.
   std::atomic<int> writes_still_ = 0;
+  std::atomic<int> writing_for_ = 0;
 
   std::mutex reads_mutex_;  // Guards the next four, and changes of `stalled_`.
   std::map<uint64_t, std::function<void(bool)>> reads_;
@@ -223,6 +238,7 @@ class DiskLog {
   std::vector<Listing> summary_;
   size_t summary_bytes_ = kEmptySummaryBytes;  // With those of the objects that are being written.
   size_t summarized_ = 0;                      // The listings that are on the drive.
+  std::vector<std::shared_ptr<LastSummary>> failed_summaries_;
   uint64_t saves_in_next_label_ = 0;
   std::optional<Label> next_label_;
   bool labelling_ = false;

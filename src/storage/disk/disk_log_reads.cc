@@ -136,6 +136,7 @@ int DiskLog::CountStill() {
       rereads_.BeginRound();
     });
   }
+  writing_for_ = writes_waiting_ > 0 ? writing_for_ + 1 : 0;
   writes_still_ = writes_waiting_ > 0 ? writes_still_ + 1 : 0;
   std::lock_guard lock(reads_mutex_);
   return still_ = recovering_ || failing_ || stalled_ || !reads_.empty() ? still_ + 1 : 0;

@@ -219,7 +219,7 @@ Replica* DiskTier::NextFor(const DiskLog& log) {
     Replica* next = waiting_.entries.front().replica;
     const auto rank = [&](const OnDrive& drive) {
       return std::tuple(drive.log->resting(), drive.log->spent(), !HasRoom(drive, *next),
-                        drive.log->segments_of_this_run());
+                        drive.log->lagging(), drive.log->segments_of_this_run());
     };
     const bool best =
         std::ranges::none_of(drives_, [&](const OnDrive& other) { return rank(other) < rank(own); });
@@ -229,6 +229,11 @@ Replica* DiskTier::NextFor(const DiskLog& log) {
   Replica* next = awaiting_room_.entries.front().replica;
   const bool has_heap = heap_bytes_ + heap_being_saved_ + HeapBytesFor(AmountOf(*next)) <= heap_limit_;
   return has_heap && HasRoom(own, *next) ? next : nullptr;
+}
+
+DiskTier::Amount DiskTier::held_up() const {
+  const bool lags = std::ranges::any_of(drives_, [](const OnDrive& drive) { return drive.log->lagging(); });
+  return lags ? saving_.amount : Amount{};
 }
 
 void DiskTier::Decline(Replica& replica) { Requeue(entries_.at(replica.version), declined_); }

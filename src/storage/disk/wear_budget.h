@@ -18,6 +18,7 @@ class WearBudget {
     Refill(now);
     return left_ - static_cast<double>(bytes) >= (ever_read ? 0 : per_day_ / 4);
   }
+  bool CouldAllow(uint64_t bytes) const { return static_cast<double>(bytes) < per_day_; }
   void Spend(uint64_t bytes) { left_ -= static_cast<double>(bytes); }
 
   // For the next run. That gets nothing for the time in between, since only the date could tell it.

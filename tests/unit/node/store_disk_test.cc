@@ -741,6 +741,60 @@ TEST_F(StoreWithMovesDue, AReadThatFailsOnceCostsNothing) {
   EXPECT_TRUE(failed);
 }
 
+TEST_F(StoreWithDisk, AMoveWhoseWriteFailsIsMadeAgain) {
+  Start(4 * kMiB, 32 * kMiB);
+  while (puts_ < 280) Put();
+  store_->Open(VersionFor(45), Store::kRead);
+  bool failed = false;
+  drives_[0]->fails_read = [&, from = OffsetOf(45)](uint64_t offset) {
+    if (offset == from && !std::exchange(failed, true)) drives_[0]->write_error = EIO;
+    return false;
+  };
+  const storage::DiskLog& log = OnDisk(45)->log;
+  while (!log.resting()) drives_[0]->pending.empty() ? void(PutAlone()) : drives_[0]->RunOne(0);
+  drives_[0]->write_error = 0;
+  now_ += 1min;
+  while (Has(61)) Put();
+  EXPECT_TRUE(ReadFromDisk(45));
+}
+
+TEST_F(StoreWithDisk, SavesLeaveTheBudgetToAMoveThatIsDue) {
+  Start(4 * kMiB, 16 * kMiB, 1, /*writes_per_day=*/1);
+  PushOut(Put(kMiB));
+  for (int i = 0; i < 2000; ++i, now_ += 4min) {
+    store_->NoteUseElsewhere(VersionFor(0), /*reads=*/0, /*followers=*/0);
+    store_->Open(VersionFor(Put()), Store::kRead);
+  }
+  ASSERT_TRUE(ReadFromDisk(0));
+  EXPECT_GT(OnDisk(0)->fragments.front().sequence, 3 * OnDisk(0)->log.geometry().segment_count);
+}
+
+TEST_F(StoreWithDisk, AMoveThatNoDaysBudgetCoversHoldsNoSaveUp) {
+  Start(8 * kMiB, 16 * kMiB);
+  PushOut(Put(3 * kMiB));
+  Label();
+  store_.reset();
+  Start(8 * kMiB, 16 * kMiB, 1, /*writes_per_day=*/0.1);
+  store_->disk()->Recover(StampsIn, [] {});
+  RunDrives();
+  ASSERT_TRUE(Has(0));
+  for (int i = 0; i < 400; ++i, now_ += 24h) store_->Open(VersionFor(0), Store::kRead), Put();
+  EXPECT_EQ(store_->stats().evictions, store_->stats().disk_evictions);
+}
+
+TEST_F(StoreWithDisk, LargeObjectsGoToTheOtherDriveWhileOnesWritesHang) {
+  Start(16 * kMiB, 64 * kMiB, /*drives=*/2);
+  stalled_ = drives_[1];
+  while (puts_ < 20) {
+    Put(2 * kMiB);
+    for (size_t i = 0; i < stalled_->pending.size(); ++i) {
+      if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
+    }
+    Tick(12);
+  }
+  EXPECT_LE(store_->stats().evictions, 1);  // The one that hangs.
+}
+
 class StoreWithBadBlock : public StoreWithDisk {
  protected:
   StoreWithBadBlock() {
@@ -772,6 +826,19 @@ TEST_F(StoreWithBadBlock, ASegmentWhoseStartCannotBeWrittenIsSkipped) {
 TEST_F(StoreWithBadBlock, OneWhoseSummaryCannotBeWrittenIsEnded) {
   SpoilBlockBefore(geometry().OffsetOf(3, geometry().segment_blocks));
   ExpectTheLogToComeRoundAndOutliveARestart();
+}
+
+TEST_F(StoreWithDisk, AFullSegmentsSummaryThatFailsOnceIsWrittenAgain) {
+  Start(4 * kMiB, 16 * kMiB);
+  const storage::DiskLog& log = *store_->disk()->tier().logs()[0];
+  const uint64_t end = log.geometry().OffsetOf(1, log.geometry().segment_blocks);
+  drives_[0]->unwritable = {end - 1, end};
+  while (!log.resting()) Put();
+  drives_[0]->unwritable = {};
+  Label();
+  const std::set<uint64_t> saved = Saved();
+  Restart();
+  EXPECT_EQ(Saved(), saved);
 }
 
 TEST_F(StoreWithBadBlock, ADriveThatTakesOnlyLabelsDoesNotGiveUpOneSegmentAfterAnother) {
@@ -853,6 +920,20 @@ TEST_F(StoreWithDisk, ReadsThatWereAbandonedDoNotKeepADriveBusy) {
   EXPECT_TRUE(Finish(awaited, 0, *copy->manifest, whole));
   EXPECT_LT(store_->disk_counters()->bytes_read, 20 * kMiB);
   EXPECT_EQ(copy->log.CountStill(), 0);
+}
+
+// A known issue.
+TEST_F(StoreWithDisk, AScanWhoseReadsTakeEightSecondsStillCountsAsGettingOn) {
+  Start(4 * kMiB, 16 * kMiB);
+  Label();
+  stalled_ = drives_[0];
+  BeginRestart();
+  storage::DiskLog& log = *store_->disk()->tier().logs()[0];
+  for (int reads = 0; reads < 5; ++reads, drives_[0]->RunOne(0)) {
+    while (drives_[0]->pending.front().first.empty()) drives_[0]->RunOne(0);
+    for (int ticks = 1; ticks <= 32; ++ticks, now_ += 250ms) ASSERT_EQ(log.CountStill(), ticks);
+  }
+  EXPECT_TRUE(log.recovering());
 }
 
 TEST_F(StoreWithDisk, TakingInWhatAScanHasFoundIsNoStall) {

@@ -1,0 +1,15 @@
+# A drive whose writes hung kept a sound one idle
+
+**Who found it.** A tester of the core, a model, on `c08c5657`.
+
+**How it showed.** A node of 64 MiB with two drives took two objects of 4 MiB a second. One drive's writes hung, and 25 to 31 of 50 objects were evicted unsaved.
+
+**The cause.** The hung drive had written least, so the other left the work to it unless a backlog grew. With two or three objects outgoing, none did. The object that hung also counted as memory that was about to be free.
+
+**The fix.** A drive *lags* once it has had writes under way for 2 s without a break. Among drives with room it then ranks last, and what is being saved no longer counts as coming.
+The ranking alone left 3 to 5 of the tester's 50 lost, and changed nothing in the unit test, which is how the second cause showed.
+
+Ranking by whether a drive is busy at this instant was weighed. Two drives could then each leave an object to the other, and neither be woken.
+So in the first 2 s a hung drive still costs what a node with only that drive would lose.
+
+**The test.** `LargeObjectsGoToTheOtherDriveWhileOnesWritesHang` lost 12 objects without the fix.
