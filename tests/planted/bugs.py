@@ -1396,6 +1396,91 @@ BUGS = [
         "if (std::exchange(drive.moving, false) || drive.used.empty())",
     ),
     Bug(
+        "disks: damage in memory drops the copy on a drive too",
+        "src/node/store_disk.cc",
+        "if (!copy || !copy->ManifestIntact()) return false; if (replica->memory != nullptr) damaged",
+        """if (true) return false;
+  if (replica->memory != nullptr) damaged""",
+    ),
+    Bug(
+        "disks: a later mark goes with its earlier epoch",
+        "src/node/restart/merged_labels.cc",
+        "if (progress(label) <= progress(shard)) return;",
+        "if (label.epoch() < shard.epoch() || progress(label) <= progress(shard)) return;",
+    ),
+    Bug(
+        "disks: a label gives up no detail to fit",
+        "src/node/restart/label_control.cc",
+        "control.ByteSizeLong() <= room",
+        "room > 0",
+    ),
+    Bug(
+        "disks: a label without its witnesses vouches for a repair",
+        "src/node/restart/label_control.cc",
+        "shard.mutable_mark()->add_views();",
+        "",
+    ),
+    Bug(
+        "the log: a fork's tombstones are discarded",
+        "src/meta/log/recall.cc",
+        "histories.size() == 1 && !ordered",
+        "false",
+    ),
+    Bug(
+        "the log: a fork's tombstones end later puts",
+        "src/meta/log/recall.cc",
+        "std::min(wire::StampOf(tombstone.stamp()), StampAt(apart, kLongAgo))",
+        "wire::StampOf(tombstone.stamp())",
+    ),
+    Bug(
+        "the log: views are stored with addresses, which an older server puts in marks",
+        "src/meta/log/shard_log.cc",
+        "apart.mutable_addresses()->Swap(view.mutable_addresses());",
+        "*apart.mutable_addresses() = view.addresses();",
+    ),
+    Bug(
+        "restarts: kept memory of any format is read",
+        "src/node/restart/index_file.cc",
+        "version != kVersion && version != kVersionWithHolds",
+        "version == 0",
+    ),
+    Bug(
+        "room: copies and promoted objects do not yield to puts",
+        "src/meta/placement/quotas.cc",
+        "loop_.Now() < std::max(account.waiver_reported, disk_reported_) + kLease",
+        "false",
+    ),
+    Bug(
+        "room: promoted objects never yield",
+        "src/node/store_quota.cc",
+        "if (replica != nullptr) return {.replica = replica, .yields = true,",
+        """if (replica != nullptr && replica->charge == Charge::kFull) replica = nullptr;
+  if (replica != nullptr) return {.replica = replica, .yields = true,""",
+    ),
+    Bug(
+        "disks: an object in use is the first to lose its record",
+        "src/storage/disk/disk_tier.cc",
+        "share.splice(share.end(), share, share.iterator_to(entries_.at(replica.version)));",
+        "",
+    ),
+    Bug(
+        "disks: a move's failed read counts as a failed write",
+        "src/storage/disk/disk_log.cc",
+        "std::ranges::fill(read.bytes, std::byte{});",
+        "std::ranges::fill(read.bytes, std::byte{}), NoteWriteError(error);",
+    ),
+    Bug(
+        "disks: a read is given up unless all its transfers succeed in one round",
+        "src/storage/disk/rereads.cc",
+        """for (const Drive::Transfer& transfer : std::exchange(read->transfers, {})) {
+    drive_.Submit({transfer}, [read, transfer, left, then](int error) {
+      if (error != 0) read->error = error, read->transfers.push_back(transfer);""",
+        """const auto all = std::exchange(read->transfers, {});
+  for (const Drive::Transfer& transfer : all) {
+    drive_.Submit({transfer}, [read, all, left, then](int error) {
+      if (error != 0) read->error = error, read->transfers = all;""",
+    ),
+    Bug(
         "disks: a restart forgets what was read",
         "src/node/restart/store_drives.cc",
         "if (used) tier_.NoteUse(*replica);",

@@ -1,8 +1,9 @@
 """Shows that the tests can fail: plants each of bugs.py in a copy of the tree, and runs the simulator.
 Some are also put to the benchmarks' checker, on a real pool that evicts.
-The simulator's clients are honest about memory, so it also runs the unit tests of what a client can see.
+It also runs some unit tests, for what the simulator cannot see or seldom reaches.
 
 Each job has its own copy in build-planted/, so nothing of a planted bug reaches the sources or the programs.
+catchers.json names the test that last caught each bug. That runs first, which only saves time.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from typing import NamedTuple
@@ -23,6 +25,13 @@ ROOT = Path(__file__).resolve().parents[2]
 TARGETS = ("rangewell-sim", "sim_stories", "unit_tests", "rangewell_program")
 SEEDS = 750  # As many as `make test` runs.
 QUICK_SEEDS = 40
+STORY_SHARDS = 97
+# None of these depends on real time, so a busy machine cannot make one fail.
+UNIT_SUITES = (
+    *("CallerMemory", "Expiries", "KeptMemory", "LabelControl", "MergedLabels", "NamespacesTest"),
+    *("Recall", "RecencyPolicyTest", "RoomTest", "RosterNames", "*Slabs", "StoreWith*"),
+)
+CATCHERS = Path(__file__).with_name("catchers.json")
 
 
 def write_if_changed(path: Path, contents: bytes) -> None:
@@ -38,6 +47,21 @@ def sources() -> dict[Path, bytes]:
     paths = [path for folder in folders for path in folder.rglob("*") if path.is_file()]
     paths += [ROOT / "CMakeLists.txt", ROOT / "tests/CMakeLists.txt"]
     return {path.relative_to(ROOT): path.read_bytes() for path in paths}
+
+
+@functools.cache
+def catchers() -> dict[str, str]:
+    """By the bug's name, as "program: Suite.Test". A seed means something else after any change."""
+    return dict(json.loads(CATCHERS.read_text()))
+
+
+def remember(bug: Bug, said: str) -> None:
+    if test := re.search(r"(sim_stories|unit_tests): [\w/]+\.\w+", said):
+        catchers()[bug.name] = test[0]
+    else:
+        catchers().pop(bug.name, None)
+    known = {each.name: catchers()[each.name] for each in BUGS if each.name in catchers()}
+    CATCHERS.write_text(json.dumps(known, indent=2, sort_keys=True) + "\n")
 
 
 def copy_tree(tree: Path, bug: Bug | None) -> None:
@@ -73,6 +97,18 @@ def cmake(tree: Path, *arguments: object) -> None:
         raise BuildError(result.stdout + result.stderr)
 
 
+def gtest(program: Path, pattern: str, shards: int = 1, shard: int = 0) -> str:
+    """Names the first test that fails or crashes, if any."""
+    share = (f"GTEST_TOTAL_SHARDS={shards}", f"GTEST_SHARD_INDEX={shard}")
+    result = run("env", *share, program, "--gtest_fail_fast", f"--gtest_filter={pattern}")
+    if result.returncode == 0:
+        return ""
+    if failed := re.search(r"FAILED  \] ([\w./]+)", result.stdout):
+        return f"{program.name}: {failed[1]}"
+    begun = re.findall(r"RUN      \] ([\w./]+)", result.stdout)
+    return f"{program.name}: {begun[-1] if begun else 'it'} crashed"
+
+
 class BuildError(Exception):
     pass
 
@@ -81,32 +117,37 @@ class Trial(NamedTuple):
     """Each method says what one kind of test has against the tree, or nothing."""
 
     tree: Path
-    jobs: int  # For the compiler, since a bug in a header changes many files.
+    jobs: int  # A bug in a header, or one that is missed, would otherwise end long after the others.
 
     def program(self, target: str) -> Path:
         cmake(self.tree, "--build", self.tree / "build", "-j", self.jobs, "--target", target)
         return self.tree / "build/bin" / target.removesuffix("_program")
 
+    def last_catcher(self, name: str) -> str:
+        target, _, test = catchers().get(name, "").partition(": ")
+        return gtest(self.program(target), f"{test}:{test}/*") if test else ""
+
     def first_failure(self) -> str:
         """The cheapest tests go first. A story runs on several seeds, and most bugs show on its first."""
         return (
             self.seeds(1, QUICK_SEEDS)
-            or self.gtest("sim_stories", "*/1")
+            or self.stories("*/1")
             or self.seeds(1 + QUICK_SEEDS, SEEDS - QUICK_SEEDS)
-            or self.gtest("unit_tests", "*Slabs.*:RoomTest.*:NamespacesTest.*:CallerMemory.*:RosterNames.*")
-            or self.gtest("sim_stories", "-*/1")
+            or gtest(self.program("unit_tests"), ":".join(f"{suite}.*" for suite in UNIT_SUITES))
+            or self.stories("-*/1")
             or self.real_processes()
         )
 
-    def gtest(self, target: str, pattern: str) -> str:
-        result = run(
-            self.program(target), "--gtest_brief=1", "--gtest_fail_fast", f"--gtest_filter={pattern}"
-        )
-        name = re.search(r"FAILED  \] ([\w./]+)", result.stdout)
-        return f"{target}: {name[1] if name else 'a crash'}" if result.returncode != 0 else ""
+    def stories(self, pattern: str) -> str:
+        shard = functools.partial(gtest, self.program("sim_stories"), pattern, STORY_SHARDS)
+        with ThreadPoolExecutor(self.jobs) as pool:
+            failure = next(filter(None, pool.map(shard, range(STORY_SHARDS))), "")
+            pool.shutdown(cancel_futures=True)
+        return failure
 
     def seeds(self, first: int, count: int) -> str:
-        result = run(self.program("rangewell-sim"), "--first", first, "--seeds", count, "--max-failures", 1)
+        flags = ("--first", first, "--seeds", count, "--jobs", self.jobs, "--max-failures", 1)
+        result = run(self.program("rangewell-sim"), *flags)
         line = re.search(r"^seed \d+: .{0,110}", result.stdout, re.MULTILINE)
         return (line[0] if line else "seeds: a crash") if result.returncode != 0 else ""
 
@@ -142,21 +183,23 @@ class Trial(NamedTuple):
 def verdict(trial: Trial, bug: Bug | None) -> tuple[bool, str]:
     """Whether the tests did their part, and what they said. Without a bug, they must all pass."""
     name = bug.name if bug else "no bug"
+    start = time.monotonic()
     try:
         copy_tree(trial.tree, bug)
-        found = [trial.first_failure()]
+        found = [trial.last_catcher(name) or trial.first_failure()]
         if bug is None or bug in FOR_THE_CHECKER:
             found.append(trial.checker())
     except BuildError as error:
         return False, f"NOT BUILT: {name}\n{error}"
     passed = all(found) if bug else not any(found)
     word = ("MISSED", "caught")[passed] if bug else ("FALSE ALARM", "passed")[passed]
-    return passed, "\n    ".join([f"{word}: {name}", *filter(None, found)])
+    return passed, "\n    ".join([f"{word}: {name} ({time.monotonic() - start:.0f} s)", *filter(None, found)])
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("--remember", action="store_true", help="bring catchers.json up to date")
     parser.add_argument("words", nargs="*", help="plant only the bugs with one of these in their name")
     arguments = parser.parse_args()
     bugs = [bug for bug in BUGS if any(word in bug.name for word in arguments.words or [""])]
@@ -180,10 +223,13 @@ def main() -> int:
 
     failed = 0
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        for done in as_completed(pool.submit(judge, bug) for bug in [None, *bugs]):
+        tried = {pool.submit(judge, bug): bug for bug in [None, *bugs]}
+        for done in as_completed(tried):
             passed, text = done.result()
             failed += not passed
             print(text, flush=True)
+            if arguments.remember and (judged := tried[done]):
+                remember(judged, text)
     print(f"{1 + len(bugs) - failed} passed, {failed} failed")
     return 1 if failed else 0
 

@@ -326,6 +326,18 @@ TEST_F(RoomTest, ALoweringOutlastsTheServerThatToldOfIt) {
   EXPECT_EQ(store_->Trim(mark, 0, kMiB).value_or(QuotaUse()).bytes, kSize);
 }
 
+TEST_F(RoomTest, ASurplusReplicaThatRejoinsItsSetYieldsAsACopyDoes) {
+  Start(4 * kMiB, {});
+  store_->SetIncarnation(1);
+  store_->NoteDisksInPool();
+  Put(1);
+  const Holding held = store_->List().at(0);
+  ASSERT_TRUE(store_->Confirm(held.key, held.version, held.digest, {2, 3}));
+  ASSERT_TRUE(store_->Confirm(held.key, held.version, held.digest, {1, 3}));
+  EXPECT_EQ(store_->Trim(MarkOf(held.version), UINT64_MAX, kMiB).value_or(QuotaUse()).waived_bytes, kSize);
+  EXPECT_EQ(evictions(), 0U);
+}
+
 TEST_F(RoomTest, AWaivedCopyLeavesMemoryOnceADriveHasRoom) {
   Start(4 * kMiB, {16 * kMiB});
   Put(300);

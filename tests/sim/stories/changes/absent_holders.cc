@@ -265,6 +265,23 @@ TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+// The slow node's answer is about an entry that the owner has replaced meanwhile.
+TEST_P(Story, ALostObjectThatComesBackWhileAPutIsPreparedStaysAsItWas) {
+  Begin();
+  Program& holder = PutOnAbsentNode("k");
+  const Version lost = Latest("k").version;
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Program& slow = UntilHalfPrepared("k");
+  sim->Pause(slow);
+  sim->Resume(holder);
+  sim->RunFor(1900ms);
+  sim->Resume(slow);
+
+  EXPECT_CODE(sim->Await(put), kOk);
+  EXPECT_FALSE(put.yes);
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{0, kSize}}, lost}})), kOk);
+}
+
 TEST_P(Story, APutIsNotAcknowledgedWithAReplicaThatDiedBeforeTheOtherWasPrepared) {
   Begin({.nodes = 2});
   const Call& put = sim->Put(0, "k", kSize, 20s);

@@ -435,6 +435,28 @@ TEST_P(EmptyLedger, AQuotaThatWasLiftedDoesNotReturnAfterAWipe) {
   for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
 }
 
+TEST_P(EmptyLedger, NorDoesItIfNoNodeHasHeardAndOnlyAPausedServerKnows) {
+  Begin();
+  Program &stale = sim->metas()[0], &informed = sim->metas()[1];
+  SetQuota(kNamespace, 2 * kSize);
+  sim->RunFor(1s);
+  sim->Pause(stale);
+  sim->RunFor(5s);
+  for (const Program& node : sim->nodes()) Cut(node, informed);
+  SetQuota(kNamespace, std::nullopt);
+  sim->Pause(informed);
+  sim->network().ResetConnections(informed.id(), 100);
+  Heal();
+  sim->ReplaceLedger({});
+  sim->Resume(stale);
+  sim->RunFor(GetParam() * 8s);
+  ASSERT_GT(sim->Map().restored_from(), 0U);
+  sim->Resume(informed);
+  Until([&] { return sim->Map().restored_from() == 0; });
+  sim->RunFor(3s);
+  EXPECT_EQ(Quota(kNamespace), 0U);
+}
+
 // With even seeds the lifting changes nothing at the time.
 TEST_P(EmptyLedger, NorDoesOneThatIsLiftedBeforeAnyServerHasRestoredTheSettings) {
   Begin();

@@ -20,16 +20,28 @@ TEST_P(Story, AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost) {
       answered.emplace(sim->now(), std::max(answered.rbegin()->second, renewal->second));
   };
   std::vector<const Call*> puts;
-  for (int round = 0; round < 4; ++round) {
+  const auto put_during_a_cut = [&] {
     Cut(Owner("k").id(), sim->ledger().place().id);
     sim->RunFor(1900ms);
-    puts.push_back(&sim->Put(0, std::to_string(round), 100, 20s));
+    puts.push_back(&sim->Put(0, std::to_string(puts.size()), 100, 20s));
     sim->RunFor(100ms);
     Heal();
     sim->RunFor(1200ms);
-  }
+  };
+  for (int round = 0; round < 4; ++round) put_during_a_cut();
   sim->ledger().loses_read = nullptr;
   sim->AwaitCalls();
+
+  // Those cuts may have left no renewal to land. This one follows a renewal, so its put has no excuse.
+  Until([&] { return Owner("k").meta->membership().confirmed(); });
+  EXPECT_CODE(Put("k"), kOk);
+  sim->ledger().loses_read = [] { return true; };
+  sim->RunFor(6s);
+  Until([&, before = answered.size()] { return answered.size() > before; });
+  sim->RunFor(20ms);
+  put_during_a_cut();
+  sim->ledger().loses_read = nullptr;
+  EXPECT_CODE(sim->Await(*puts.back()), kOk);
   sim->ledger().fate = nullptr;
   sim->ledger().on_commit = check;
   for (const Call* put : puts) {

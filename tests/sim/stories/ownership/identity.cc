@@ -39,6 +39,20 @@ class Identity : public Story {
     Until([&] { return node.paused(); });
   }
 
+  int64_t AbsentRunsOf(const Program& node, const std::string& key) {
+    const wire::LogHead head = Head(key);
+    int64_t runs = 0;
+    for (const auto& [cell, value] : sim->ledger().contents().cells) {
+      wire::NodeNames names;
+      if (!cell.starts_with(meta::keys::kLists) || !meta::ParseChecked({cell, value}, names)) continue;
+      for (const auto& absence : head.absences()) {
+        if (cell == meta::keys::List(meta::keys::MakerOfList(cell), absence.nodes()))
+          runs += std::ranges::count(names.nodes(), node.address, &wire::NodeName::address);
+      }
+    }
+    return runs;
+  }
+
   // As release 0.2.0 could, every list in the ledger names an earlier run of the node beside the present one.
   void ListTwice(const Program& node, Incarnation earlier) {
     LedgerService::Contents contents = sim->ledger().contents();
@@ -145,6 +159,8 @@ bool Identity::KeepsARemovedObjectOfTheRunBefore(Ledger ledger) {
   sim->Kill(Owner(key));
   sim->Kill(node);
   sim->RunFor(20s);
+  // The log's list of ousted runs would hide a second one. But that is short, and older servers ignore it.
+  EXPECT_EQ(AbsentRunsOf(node, key), 1);
   if (ledger == kWiped) {
     sim->ReplaceLedger({});
     RestartMetas();

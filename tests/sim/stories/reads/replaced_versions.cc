@@ -19,6 +19,23 @@ TEST_P(Story, AReplacedVersionIsAMissWhileNoOwnerCanSaySo) {
   if (GetParam() % 2 == 0) sim->ledger().Reopen();
 }
 
+// The holders would otherwise tell it of the put.
+TEST_P(Story, AStandbyThatHearsNobodyMakesNoMissOfANewerVersion) {
+  Begin();
+  Put("k");
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  for (const Program& node : sim->nodes()) Cut(node, Standby("k"));
+  Cut(Owner("k"), Standby("k"));
+  Cut(Owner("k"), Client(1));
+  ASSERT_TRUE(Remove("k").yes && Put("k").yes);
+
+  const Call& read = sim->Read(1, {{"k", {{0, 100}}, Latest("k").version}}, 30s);
+  sim->RunFor(1s);
+  Heal();
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
 TEST_P(Story, AStandbyThatIsBehindMakesNoMissOfANewerVersion) {
   Begin();
   Put("k");

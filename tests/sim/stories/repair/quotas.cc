@@ -164,6 +164,39 @@ TEST_P(Story, AQuotaKeepsTheNewestObjectsThroughFaults) {
   flood();
 }
 
+// That node stops between saying that it knows better and saying what it knows.
+TEST_P(Story, NodesThatMissedAQuotaDoNotOutvoteOneThatHeardOfIt) {
+  Begin();
+  Program &stale = sim->metas()[0], &informed = sim->metas()[1], &witness = sim->nodes()[0];
+  ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
+  sim->RunFor(2s);
+  Cut(stale.id());
+  sim->RunFor(5s);
+  for (const Program& node : sim->nodes()) {
+    if (&node != &witness) Cut(node.id());
+  }
+  ASSERT_TRUE(SetQuota(*sim, 0, 20 * kSize).ok());
+  const uint64_t revision = sim->Map().settings().quotas_revision();
+  sim->RunFor(2500ms);
+  sim->Kill(informed, /*lose_power=*/true);
+  sim->network().ResetConnections(informed.id(), 100);
+  sim->ReplaceLedger({});
+  Heal();
+  Until([&] {
+    return std::ranges::any_of(stale.meta->nodes(), [&](const meta::NodeInfo& node) {
+      return node.heartbeat.quotas_revision() == revision;
+    });
+  });
+  sim->Pause(witness);
+  sim->RunFor(30s);
+  for (int i = 0; i < 5; ++i) EXPECT_CODE(Put(std::to_string(i)), kOk);
+  sim->RunFor(3s);
+  EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
+
+  sim->Resume(witness);
+  Until([&] { return meta::QuotaOf(sim->Map(), kNamespace) == 20 * kSize; });
+}
+
 // The nodes restart with their memory. On even seeds the dead server is started again, and knows nothing.
 TEST_P(Story, AnOutdatedQuotaDoesNotReturnThoughOnlyTheNodesKnowBetter) {
   Begin();
