@@ -144,7 +144,7 @@ Four have a test now, each seen to fail with its bug planted. A model wrote them
 | The name | `ATwinThatAnotherServerHearsDoesNotPassForTheNodeWhoseAddressItHas`. Two stories passed with the bug, one with a cut and one with a dead holder, so this is a unit test |
 | The replica set | `NoHolderPreparesACommitThatNamesANodeWhichHasRestarted`. The older story passes with the bug, since the restarted node refuses to prepare |
 
-The answer about an old entry is still missed. The answer to a drop, which once killed a server, is now also checked against `drop_sent`, and I found no other sequence that reaches the line.
+The answer about an old entry was still missed, [until later](planted-bugs.md). The answer to a drop, which once killed a server, is now also checked against `drop_sent`, and I found no other sequence that reaches the line.
 `test_every_bug_can_be_planted` has CI check that each bug still fits its file.
 
 ### Fuzzing

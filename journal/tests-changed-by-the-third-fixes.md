@@ -80,7 +80,7 @@ The lead developer, a model, tried them. Nobody else has checked these.
 | The documents, and the five known issues | Done |
 | `memory_kept`, and `MemoryThatHasOutlivedAnotherRun...` | Done as proposed |
 | `ManyAtOnceAreFreed...` | It puts 200 more objects, in place of an accessor that only a test would use |
-| `AnOwnerWhoseRenewalsStillLand...` | **Not adopted.** On seed 7 all four puts end over 4 s after the last renewal, so that seed shows nothing. The other seven have a put that succeeds. More rounds only made puts time out, since this story also loses every read of the ledger |
-| `Pool::Observe` | **Not tried** |
+| `AnOwnerWhoseRenewalsStillLand...` | **Not adopted.** On seed 7 all four puts end over 4 s after the last renewal, so that seed shows nothing. The other seven have a put that succeeds. More rounds only made puts time out, since this story also loses every read of the ledger. That fixer later added a fifth cut, just after a renewal, whose put must succeed on every seed |
+| `Pool::Observe` | Done later by a fixer, a model, and stricter than proposed: the only loss that is kept from the checks is that of a copy which is `unjudged` at that moment |
 
 One checker changed after this review. Seed 10000075 took a drain's copy for needless, since the drain began and its node restarted between two polls. A fixer added a poll just before a restart. The lead had found the same cause by itself, and checked that change: it excuses nothing new.

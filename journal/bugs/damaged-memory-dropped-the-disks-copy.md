@@ -8,4 +8,4 @@
 
 **The fix.** Only its memory goes if a drive has it (`FallBackOnDrive`). A copy that was saved after the damage has the original checksums, so it is dropped when it is read.
 
-**The test.** `DamageInMemoryLeavesTheCopyOnADrive`.
+**The test.** `DamageInMemoryLeavesTheCopyOnADrive`. It fails with the bug planted.

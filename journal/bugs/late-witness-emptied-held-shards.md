@@ -11,4 +11,4 @@
 **The test.** `OneThatComesAfterTheRepairCostsAbsentNodesOnlyWhatWasRemoved`.
 
 **After a restore that nothing showed,** the histories really have forked. The tester saw 500 removed objects still served 23 s after their witnesses had returned. A fork's tombstones are now logged too, with stamps no later than the log's first epoch apart (`RecallFromFork`).
-They vouch for no node, but end those objects. Removes that the witnesses no longer have stay undone. Tests: `AForksRemoveEndsWhatWasPutBeforeIt` and `ButNoPutThatTheRestoredLogHasTaken`.
+They vouch for no node, but end those objects. Removes that the witnesses no longer have stay undone. Tests: `AForksRemoveEndsWhatWasPutBeforeIt` and `ButNoPutThatTheRestoredLogHasTaken`. Both fail if a fork's tombstones are discarded, and the second if they keep their stamps.

@@ -6,4 +6,4 @@
 
 **The fix.** Each is chosen by itself. A node that already has a mark of a later epoch still keeps that, since it reports only one. So a drive that comes late cannot expose a restore that nothing else showed.
 
-**The test.** `KeepTheLatestEpochAndTheLatestMarkWhicheverHasEach`.
+**The test.** `KeepTheLatestEpochAndTheLatestMarkWhicheverHasEach`. It fails with the bug planted.

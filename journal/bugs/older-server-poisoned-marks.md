@@ -8,4 +8,4 @@
 
 **The fix.** In the ledger that field lies outside the view. Writing it as single numbers would have passed the older check, but only up to 64 of them.
 
-**The test.** `ARepairedLogStoresNoAddressesInItsViews`, which needs the new field and so was not run without the fix. The tester's script shows no harm now.
+**The test.** `ARepairedLogStoresNoAddressesInItsViews`, which fails on all four seeds if the addresses are left in the views. The tester's script shows no harm now.

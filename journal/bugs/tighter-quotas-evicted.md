@@ -12,3 +12,4 @@
 **The fix.** Both rules are gone. Copies yield to puts too, while the pool has a disk or the namespace a waived replica.
 
 **The tests.** `ShortLivedObjectsEvictNothingThatADrainHasBroughtFromADisk` and `NorAnythingForWhatReadsHave`.
+Each fails on all 8 seeds with a planted bug: the first if copies do not yield to puts, the second if promoted objects never yield. Those stand for the old rules, which were not put back.

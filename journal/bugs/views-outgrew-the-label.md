@@ -15,4 +15,4 @@ A mark without witnesses makes a repair wait for an operator, and a repair prefe
 | Compression | A new dependency, and the older release could not read the label |
 | No limit on the label in kept memory | A crash would still lose the objects |
 
-**The tests.** `FitsHoweverManyViewsARollingRestartLeaves` and `ThatHasNoRoomForWitnessesVouchesForNone`.
+**The tests.** `FitsHoweverManyViewsARollingRestartLeaves` and `ThatHasNoRoomForWitnessesVouchesForNone`. Both fail with the bug planted.

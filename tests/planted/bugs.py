@@ -1445,7 +1445,7 @@ BUGS = [
         "version == 0",
     ),
     Bug(
-        "room: copies and promoted objects do not yield to puts",
+        "room: copies do not yield to puts",
         "src/meta/placement/quotas.cc",
         "loop_.Now() < std::max(account.waiver_reported, disk_reported_) + kLease",
         "false",
@@ -1479,6 +1479,18 @@ BUGS = [
   for (const Drive::Transfer& transfer : all) {
     drive_.Submit({transfer}, [read, all, left, then](int error) {
       if (error != 0) read->error = error, read->transfers = all;""",
+    ),
+    Bug(
+        "an owner says that the ledger is lost, though its renewals land",
+        "src/meta/ownership/membership.cc",
+        "std::max(last_poll_, last_renewal)",
+        "std::min(last_poll_, last_renewal)",
+    ),
+    Bug(
+        "the log: an epoch has no date, so a wipe can bring it back",
+        "src/meta/ownership/tenure.cc",
+        "services_.membership.least_epoch(),",
+        "",
     ),
     Bug(
         "disks: a restart forgets what was read",

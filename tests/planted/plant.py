@@ -203,6 +203,7 @@ def main() -> int:
     parser.add_argument("words", nargs="*", help="plant only the bugs with one of these in their name")
     arguments = parser.parse_args()
     bugs = [bug for bug in BUGS if any(word in bug.name for word in arguments.words or [""])]
+    bugs.sort(key=lambda bug: bug.file.endswith(".h"))  # Those take minutes to compile.
     for bug in bugs:
         planted(bug)
 

@@ -1,5 +1,6 @@
 // Once a clear has returned, nothing that was put before it can be read, and nothing put after it is harmed.
 #include "stories/story.h"
+#include "wire/fields.h"
 
 namespace rangewell::sim {
 namespace {
@@ -87,6 +88,24 @@ TEST_P(Clearing, OutlastsAWipeThoughTheNodeFellSilentDuringIt) {
   Clear();
   sim->ReplaceLedger({});
   RestartMetas();
+  ExpectEmptyBeforeItServes(holder);
+}
+
+// The owner knows none of its keys, so no retirement logs a tombstone once it is absent.
+TEST_P(Clearing, ANodeThatBecameAbsentDuringItBringsNothingBackMuchLater) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
+  RestartMetas();
+  Clear();
+  // The first tombstone hides a floor that is too low, for as long as the log's head or a witness has it.
+  const wire::LogHead head = Head("k");
+  ASSERT_EQ(head.absences_size(), 1);
+  EXPECT_GE(wire::StampOf(head.floor()), wire::StampOf(head.absences(0).left()));
+  if (GetParam() > 4) sim->RunFor(30s);
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), RestartMetas();
+  sim->RunFor(30s);
   ExpectEmptyBeforeItServes(holder);
 }
 

@@ -8,6 +8,20 @@ class Listing : public Story {};
 
 INSTANTIATE_TEST_SUITE_P(, Listing, testing::Range(1, 9), testing::PrintToStringParamName());
 
+TEST_P(Listing, WaitsForANodeThatANewOwnerHasYetToHear) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
+  RestartMetas();
+  const Call& list = sim->List(1);
+  sim->RunFor(8s);
+  EXPECT_FALSE(list.ended());
+  sim->Resume(holder);
+  EXPECT_CODE(sim->Await(list), kOk);
+  EXPECT_EQ(list.listed.size(), 1);
+}
+
 TEST_P(Listing, WaitsForARemoveThatMayComeToNothing) {
   Begin();
   Put("k", /*replicas=*/1);

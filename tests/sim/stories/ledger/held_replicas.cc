@@ -308,6 +308,28 @@ TEST_P(HeldReplicas, ARepairWaitsForAWitnessThatIsRunning) {
   ExpectNotServed(version);
 }
 
+// Nobody that the log is repaired from knows the old epochs. Only the date puts the remove's stamp after
+// them.
+TEST_P(HeldReplicas, ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs) {
+  Begin({.nodes = 2, .shards = 1, .dated_epochs = true});
+  for (int i = 0; i < 6; ++i) RestartMetas(), sim->RunFor(8s);
+  Put("k");
+  const Version version = Latest("k").version;
+  Program &away = sim->nodes()[0], &emptied = sim->nodes()[1];
+  CutFromMetas(away);
+  sim->Kill(emptied);
+  sim->ReplaceLedger({});
+  for (Program& meta : sim->metas()) sim->RunFor(500ms), Restart(meta);
+  sim->RunFor(1s);
+  sim->Start(emptied);
+  EXPECT_CODE(Remove("k"), kOk);
+  Heal();
+  Until([&] { return away.InDoubt() || !away.Holds(version); });
+  EXPECT_TRUE(!away.InDoubt() || sim->Forget("witnesses").ok());
+  sim->RunFor(20s);
+  EXPECT_FALSE(away.Holds(version));
+}
+
 // A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
 TEST_P(HeldReplicas, ARepairedLogStoresNoAddressesInItsViews) {
   Begin({.metas = 1, .spare_metas = 1, .shards = 1});

@@ -106,12 +106,15 @@ TEST_P(Leases, ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut) {
   const meta::NodeInfo& known =
       *std::ranges::find(Owner("k").meta->nodes(), holder->address, &meta::NodeInfo::address);
   Until([&, before = known.heartbeat_at] { return known.heartbeat_at > before; });
+  const Instant asked = sim->now();
   const auto held = sim->network().Add({Owner("k").id(), holder->id()});
   Slow(holder->id(), Owner("k").id(), kForever);
   sim->RunFor(1800ms);  // The answer comes just before the node would hang up.
   sim->network().Remove(held);
-  const Call& remove = Remove("k");
-  EXPECT_TRUE(remove.yes);
+  const Call& remove = sim->Remove(0, "k", 30s);
+  Until([&] { return !HasLease(*holder); });
+  EXPECT_NEAR((sim->now() - asked) / 1ms, kLease / 1ms, 450);  // Its clock drifts by up to 4%.
+  EXPECT_TRUE(sim->Await(remove).yes);
   EXPECT_LT(remove.end - remove.start, kLeaseWait + 1s);
   ExpectNeverServed();
 }

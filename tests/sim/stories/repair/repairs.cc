@@ -165,6 +165,20 @@ TEST_P(Story, PausingTwoMetaServersChangesNothingInAFullPool) {
   });
 }
 
+TEST_P(Story, AnOwnerThatWasCutOffRepairsNothingWhileTheLastNodeMayStillBeDialling) {
+  Begin({.metas = 1});
+  Put("k");
+  Program& last = *Holders("k")[0];
+  for (const Program& node : sim->nodes()) CutFromMetas(node);
+  sim->RunFor(15s);
+  Heal();
+  CutFromMetas(last);
+  Until([&] { return std::ranges::any_of(sim->metas()[0].meta->nodes(), &meta::NodeInfo::up); });
+  sim->RunFor(5500ms);
+  EXPECT_EQ(Total(&meta::Stats::repairs), 0);
+  Until([&] { return Total(&meta::Stats::repairs) == 1; });
+}
+
 // It stays the owner, and to it every node has failed.
 TEST_P(Story, AMetaServerThatIsCutOffFromEveryNodeChangesNothingInAFullPool) {
   Begin(kSmall);

@@ -422,6 +422,20 @@ TEST_P(Story, NoSpareIsMadeOnTheWordOfANodeThatHasJustLostPower) {
   EXPECT_FALSE(sim->RunUntil([&, spare = spare] { return IsSpare(spare, Latest("k")); }, 8s));
 }
 
+// The source has kept nothing so far, so it is the owner's choice of keeper.
+TEST_P(Story, NorIfItLosesPowerJustAsARepairFromItEnds) {
+  Begin(kTwoNodes);
+  Put("k");
+  const Pair pair = AwaitSpare(*sim, Latest("k"));
+  Program &target = *pair.keeper, &source = *pair.spare;
+  const Version version = Latest("k").version;
+  sim->on_damage(target, version);
+  target.node->store().ReportDamage(version);
+  Until([&] { return target.Holds(version); });
+  sim->Kill(source, /*lose_power=*/true);
+  EXPECT_FALSE(WasASpareBetween(*sim, target, Latest("k"), 0s, 8s));
+}
+
 TEST_P(Story, ReadsAtOneReplicaKeepTheOther) {
   Begin({.clients = 4, .node_memory = kSmallNode});
   Put("k");
