@@ -1374,8 +1374,8 @@ BUGS = [
     Bug(
         "disks: one that cannot be read is taken for blank",
         "src/storage/disk/rereads.cc",
-        "answers ? read.failures + 1 : 0",
-        "read.failures + 1",
+        "answers ? read->failures + 1 : 0",
+        "read->failures + 1",
     ),
     Bug(
         "disks: one that was held is served unjudged",
