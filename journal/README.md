@@ -86,6 +86,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [needless-repairs.md](needless-repairs.md) | A repair that evicts needs a real loss, and a last copy may be a spare for 3 s |
 | [unexplained-broken-promises.md](unexplained-broken-promises.md) | A step of the wall clock, and logs that were read from a pool at work |
 | [seeds.md](seeds.md) | What the simulator's seeds found once the nodes were the truth, and where its checks were wrong |
+| [planted-bugs.md](planted-bugs.md) | Which planted bugs the tests had ceased to catch, and how the run was made short |
 | [changed-tests.md](changed-tests.md) | Which changed fault tests were as strict as before, and which were not |
 | [changed-tests-again.md](changed-tests-again.md) | The same for the simulator's exceptions, the store's split, the engines' limits and etcd's TLS |
 | [tests-changed-by-the-bug-fixes.md](tests-changed-by-the-bug-fixes.md) | The same for the tests, excuses and promises that the fixes since `217af9ec` changed |

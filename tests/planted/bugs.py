@@ -1493,6 +1493,30 @@ BUGS = [
         "",
     ),
     Bug(
+        "disks: saves take the budget of a move that is due",
+        "src/node/store_disk.cc",
+        "if (when == DiskLog::When::kNever) continue;",
+        "continue;",
+    ),
+    Bug(
+        "disks: a summary that failed is not written again",
+        "src/storage/disk/disk_log.cc",
+        "summary->failures < kFailuresOfABadBlock",
+        "false",
+    ),
+    Bug(
+        "disks: a stalled one is probed only at its slow block",
+        "src/storage/disk/disk_log_reads.cc",
+        "(segment + 1) % segments_begun_",
+        "segment",
+    ),
+    Bug(
+        "disks: saves to a hung one keep others from beginning",
+        "src/storage/disk/disk_tier.cc",
+        "lags ? saving_.amount",
+        "lags && false ? saving_.amount",
+    ),
+    Bug(
         "disks: a restart forgets what was read",
         "src/node/restart/store_drives.cc",
         "if (used) tier_.NoteUse(*replica);",
