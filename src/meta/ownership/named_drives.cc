@@ -113,9 +113,11 @@ void NamedDrives::AddPlaceholders() {
   Log(std::move(named));
 }
 
-// A later run may have made a new file where a drive should have been mounted.
+// A later run may have made a new file where a drive should have been mounted. With kept memory, it has the
+// same incarnation.
 bool NamedDrives::IsNeedless(const Drive& drive) const {
   return IsPlaceholder(drive) && std::ranges::any_of(services_.roster.nodes(), [&](const NodeInfo& node) {
+           if (node.heartbeat.blank_drive() && node.heartbeat.kept_disks()) return false;
            return HasNamedAllItsDrives(node) &&
                   (node.incarnation() == drive.incarnation || (node.up() && !node.heartbeat.blank_drive() &&
                                                                StableHash(node.address()) == drive.address));

@@ -831,6 +831,19 @@ TEST_P(Disks, OneThatIsMissingAtAnUpgradeIsAwaited) {
   ExpectServed(*holder);
 }
 
+TEST_P(Disks, SoIsOneWhoseNodeKeepsItsMemoryThroughTheUpgrade) {
+  BeginWithOneCopy();
+  StopAsAnOlderRelease();
+  backup = std::vector<Medium>(1);
+  SwapDisks(*holder, backup);
+  sim->Resume(*holder);
+  RestartMetas();
+  ChangeOtherKeys();
+  EXPECT_EQ(CountLeftOut(), 1U);
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+}
+
 // A known issue.
 TEST_P(Disks, ButOneThatItsNodeIsNoLongerGivenAtAnUpgradeIsStillEmptied) {
   BeginWithOneCopy();
