@@ -12,6 +12,12 @@ namespace {
 
 constexpr Duration kOverdueAfter = 2 * kHeartbeatInterval;
 
+bool EndWithTheSameTombstone(const wire::Mark& one, const wire::Mark& other) {
+  wire::LogBounds ours, theirs;
+  return ours.ParseFromString(one.bounds()) && theirs.ParseFromString(other.bounds()) &&
+         ours.end().entry().term() != 0 && ours.end().SerializeAsString() == theirs.end().SerializeAsString();
+}
+
 }  // namespace
 
 ShardState::ShardState(const kept::Shard& saved, bool damaged)
@@ -124,6 +130,9 @@ void ShardState::TakeNews(const wire::ShardNews& news) {
   if (!news.has_mark()) return;
   wire::Mark before = std::exchange(mark_, news.mark());
   unreported_ = true;
+  // A new owner has yet to read the last batch.
+  if (before.recent().size() > mark_.recent().size() && EndWithTheSameTombstone(before, mark_))
+    mark_.mutable_recent()->swap(*before.mutable_recent());
   if (mark_.history().empty() && mark_.position().term() == before.position().term()) {
     mark_.mutable_history()->swap(*before.mutable_history());
     *mark_.mutable_gaps() = before.gaps();

@@ -149,6 +149,25 @@ TEST_P(Witnesses, SoItDoesIfAnEarlierOwnerPutItsTombstoneInABatch) {
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
+TEST_P(Witnesses, SoItDoesIfTheNextOwnerDiesBeforeItHasReadThatBatch) {
+  BeginWithASleeper();
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").yes);
+  LogTombstones(40);
+  const uint64_t term = Head("k").history().rbegin()->term();
+  RestartMetas();
+  Slow(sim->metas()[0].id(), sim->ledger().place().id, 200ms);
+  Until([&] { return Head("k").history().rbegin()->term() != term; });
+  sim->RunFor(100ms);
+  sim->Kill(sim->metas()[0], /*lose_power=*/true);
+  sim->RunFor(1s);
+  Heal();
+  sim->Start(sim->metas()[0]);
+  GoBackTo(std::move(before));
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
 // It is the last tombstone of the last batch but one.
 TEST_P(Witnesses, ALostRemoveFromJustBeforeThatBatchIsNotUndone) {
   Begin({.nodes = 6, .metas = 1, .shards = 1});
