@@ -6,10 +6,10 @@
 
 **The cause.** The hung drive had written least, so the other left the work to it unless a backlog grew. With two or three objects outgoing, none did. The object that hung also counted as memory that was about to be free.
 
-**The fix.** A drive *lags* once it has had writes under way for 2 s without a break. Among drives with room it then ranks last, and what is being saved no longer counts as coming.
-The ranking alone left 3 to 5 of the tester's 50 lost, and changed nothing in the unit test, which is how the second cause showed.
+**The fix.** A drive *lags* once it has had writes under way for a quarter to half of a second without a break. Among drives with room it then ranks last, and what is being saved no longer counts as coming.
+The ranking alone left 3 to 5 of the tester's 50 lost, and changed nothing in the unit test, which is how the second cause showed. With both mended, the tester's 3 to 5 were still lost, since a drive then lagged only after 2 s.
 
 Ranking by whether a drive is busy at this instant was weighed. Two drives could then each leave an object to the other, and neither be woken.
-So in the first 2 s a hung drive still costs what a node with only that drive would lose.
+So until it lags, a hung drive still costs what a node with only that drive would lose.
 
 **The test.** `LargeObjectsGoToTheOtherDriveWhileOnesWritesHang` lost 12 objects without the fix.
