@@ -192,6 +192,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [put-gave-up-before-its-abort.md](bugs/put-gave-up-before-its-abort.md): A put gave up when only a meta server was killed
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
 - [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
+- [pause-sent-the-nodes-to-the-old-file.md](bugs/pause-sent-the-nodes-to-the-old-file.md): a short pause sent the nodes to a server on a moved ledger's old file.
 - [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk

@@ -76,7 +76,7 @@ The last column has what is left, with its own verdict and the test that shows i
 | 3.7 | [Read errors at a start empty a drive](bugs/failed-read-taken-for-damage.md) | Fixed | |
 | 3.8 | [A disk that is left out, or a copy, is emptied](bugs/disk-left-out-for-two-seconds.md) | Fixed in part | The copy was not reached: `ButACopyThatIsTwentySecondsOldCanStillBeEmptied` |
 | 3.9 | [A full drive is emptied by a restart](bugs/full-drive-emptied.md) | Fixed in part | The loss is fixed. Reserving the file on btrfs was not reached. No test |
-| 3.10 | [A wipe or restore empties stopped nodes' disks](bugs/repaired-log-bars-sound-replicas.md) | Fixed in part | [Seeds](seeds.md#lost-ledgers) still drop held disks at a second repair, for a cause that is not confirmed. `AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfOneLostRemove` |
+| 3.10 | [A wipe or restore empties stopped nodes' disks](bugs/repaired-log-bars-sound-replicas.md) | Fixed in part | [Seeds](seeds.md#lost-ledgers) still drop held disks at a second repair, [a third as often](bugs/held-shard-dropped-for-a-later-label.md). `AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfManyLostChanges` |
 | 3.11 | [A stall of 5 s destroys objects](bugs/failed-read-taken-for-damage.md) | Fixed | |
 | 3.12 | [One lost write costs whole shards](bugs/repaired-log-bars-sound-replicas.md) | Fixed in part | It still does if no witness has the tombstone: `AShardThatANodeHadToDropIsRebuilt` |
 | 3.13 | [A wipe resets quotas and settings](bugs/settings-lost-in-a-wipe.md) | Fixed | Quotas [can lapse, or an old one return](bugs/quotas-off-after-a-wipe.md): `QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidToo`, `ButOneStillReturnsIfAllThatKnewBetterAreGone` |

@@ -174,6 +174,8 @@ That is 6 of 46,600. One more batch hung on its first seed, 20310000, which pass
 | `3799917c`, with narrower checks | 1,500 from 50000000 | 15 |
 | A draft of `85491927` | About 1,200 from 50002000, when its time ran out | 9 |
 | About `72f8d23b` | 3,200 from 50000000 | 15 |
+| Before `5aa2ef89` | The same | 16: 12 drops, 3 pools down, a needless repair (50000644, not traced) |
+| With the four fixes up to `d9c1c851` | The same | 8: 4 drops, 2 pools down, that repair, and a stray after the check's own `forget witnesses` (50002199) |
 
 | Seeds | The check says | Cause |
 | --- | --- | --- |
@@ -183,8 +185,8 @@ That is 6 of 46,600. One more batch hung on its first seed, 20310000, which pass
 | 10300755, 20304368, 50000271, 50000986 | A needless repair | [Fixed](bugs/needless-repairs.md#a-narrower-fix-and-two-more-causes) |
 | 10312965 | A survivor's read is *busy* | [Open](bugs/waiting-reads-make-others-busy.md) |
 | 10312994 | A put fails after the faults | [Open](bugs/put-gives-up-before-the-recheck.md) |
-| Seven of the first two runs, and 50000459, 50002949 and 50003135 in the last | The pool stays down | Nearly all follow a restore to a backup of another pool that had never served. `663bae49` fixed some. **The last three are open,** and have no story |
-| Four in each of the first two runs, and ten in the last, such as 50001049. Also 25201513 at `38f5234e` | A last replica is dropped | **Not confirmed.** In the eight that were read, a node held what its disk had after a wipe or restore, and dropped it at a further repair of the log. That fits [a known issue](bugs/repaired-log-bars-sound-replicas.md#still-open), but no check knows which changes a disk has missed |
+| Seven of the first two runs, and 50000459, 50002949 and 50003135 in the last | The pool stays down | Nearly all follow a restore to a backup of another pool that had never served. `663bae49` fixed some. `5aa2ef89` fixed 50002949. The other two had other runs by then. [Two causes are open](bugs/rival-pools-kept-the-servers-down.md#what-is-left) |
+| Four in each of the first two runs, and ten in the last, such as 50001049. Also 25201513 at `38f5234e` | A last replica is dropped | [Confirmed later, and fixed in part](bugs/held-shard-dropped-for-a-later-label.md). In the eight that were read, a node held what its disk had after a wipe or restore, and dropped it at a further repair of the log. That fits [a known issue](bugs/repaired-log-bars-sound-replicas.md#still-open), but no check knows which changes a disk has missed |
 | 50001804 | A stray replica | The check's own `forget witnesses` brought a removed object back, which is that command's risk |
 | 50000864, 50001192 | The same | The excuse for a lost `init --replace` had been deleted |
 | 50000204, 50000834, 50001419 | An exception | The checks missed events of replicas that a held drive also had. Mended |

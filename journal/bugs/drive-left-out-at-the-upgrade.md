@@ -26,3 +26,8 @@ Reporting a skipped folder as a drive that fails to open was weighed. But `forge
 ## The tests
 
 `OneThatIsMissingAtAnUpgradeIsAwaited`. The first version of the fix also awaited drives that had been new under the older server, which `NoneIsAwaitedAfterAnUpgradeWithAllOfThem` showed.
+
+## With kept memory
+
+A tester of the operator's tools, a model, lost 100 of 300 objects in the same way when the node had a custodian. Kept memory carries the incarnation through the upgrade, and a placeholder was dropped once its own run had named its drives.
+It now stays while the node has a blank drive and has taken over a run that had disks. `SoIsOneWhoseNodeKeepsItsMemoryThroughTheUpgrade` failed before, and the tester's script shows no harm.

@@ -56,7 +56,7 @@ I read five of those drops. Each was of something that a node held after it had 
 
 A node or a disk still drops the shard in these cases. `AShardThatANodeHadToDropIsRebuilt` shows the first.
 
-- It has missed a lost tombstone that no mark has. Witnesses have the latest 32 to 63, but only those in the head, 0 to 31, until a new owner has filled a batch, or with over 1,024 shards. Labels have none.
+- It has missed a lost tombstone that no mark has. Witnesses have the latest 32 to 63, but only those in the head, 0 to 31, with over 1,024 shards. Labels have them [as far as there is room](held-shard-dropped-for-a-later-label.md).
 - The tombstones are of a history that has gone on apart from the log.
 - It fell silent before a lost `forget` of another node, and has missed a change.
 

@@ -9,5 +9,25 @@
 | A backup from before `init --replace` was restored, and the pool stayed down | Only a node that had been in both pools could say which was later, and all had restarted | A server that saw the replacement says so too | `AServerThatSawAPoolReplacedFoundsTheLaterOneAgainOverItsBackup` |
 
 **Still open.** If every server has restarted before the late nodes come, two runs look alike. In one, the ledger has a pool that began after theirs, and should serve. In the other, it has the backup of a pool that theirs replaced, and must not. The servers serve nothing.
-The one run that is left restores backups of two provisional pools in turn, and the nodes refuse the last for good. They have probably seen it alive beside their own. That was not confirmed.
 And the late nodes [stay out](../empty-ledgers.md#what-is-left) in any case.
+
+## A pool that a node had heard before it joined its own
+
+A model traced this in the seeds 50002949, 50004580, 50004966 and 50005154.
+
+**The cause.** A node takes a pool for a live stranger if its own is confirmed 2.75 s after it first heard that one. The count ran on through a join. So a pool that had ended before the node's own began was a stranger at once, unless all its servers were heard to go over.
+When its backup was restored, the nodes refused it for good. In 50004580 a node also restarted with kept memory, took the stranger for a new `--pool`, and **dropped its objects**.
+
+**The fix.** On joining, a node forgets the pools that it never heard serve, and that are not of a later generation. One that is alive is a stranger again within 4 s. A later one is not forgotten, since that could make the node drop everything.
+
+**The tests.** `SoIsOneOfAPoolThatNodesHeardBeforeTheyJoinedTheirs` and `ARestartingNodeKeepsItsObjectsThoughAPoolThatNeverServedIsRestored` failed on all four seeds before.
+
+## What is left
+
+| Seeds | The run | Why it stays down |
+| --- | --- | --- |
+| 50002229, 50003527 | A pool is wiped and founded again, and backed up. After a second wipe, nodes that have all restarted begin a new pool. The backup is restored | No operator ordered either pool, so it looks like a wrong ledger. To serve it gives the nodes' objects up, and to found theirs again destroys a ledger that may only have been mounted late. `ABackupOfAnEarlierPoolThatHadBeenWipedStillKeepsThePoolDown` |
+| 50002992 | `init --replace`, a restore to before it, and a restore to after it | The nodes have seen their pool alive since they heard the other, just as with a second ledger. No story |
+| 50007608 | A meta server is dead, all nodes have restarted, and the ledger is wiped and restored | Not traced. It has only one pool, and changes probably wait for the dead server |
+
+A backup of an earlier pool that `init` made also stays down, but destroys nothing, if no running process saw the later one replace it.

@@ -68,6 +68,27 @@ class Witnesses : public Story {
     sim->RunFor(20s);
   }
 
+  // The third node followed one history, and the second's disk tells of another. Then the first starts.
+  void BeginWithTwoLostHistories(bool with_a_remove) {
+    BeginWithAStoppedNode(3);
+    const LedgerService::Contents before = sim->ledger().contents();
+    sim->Pause(sim->nodes()[2]);
+    RestartMetas();
+    sim->RunFor(30s);
+    if (with_a_remove) Remove("removed"), sim->RunFor(7s);
+    sim->Kill(sim->nodes()[1]);
+    sim->ReplaceLedger(before);
+    RestartMetas();
+    sim->Resume(sim->nodes()[2]);
+    sim->RunFor(30s);
+    sim->ReplaceLedger({});
+    RestartMetas();
+    sim->Start(sim->nodes()[1]);
+    sim->RunFor(30s);
+    sim->Start(first());
+    sim->RunFor(20s);
+  }
+
   // After a cold takeover, each of these logs a tombstone.
   void LogTombstones(int count) {
     RestartMetas();
@@ -144,6 +165,7 @@ TEST_P(Witnesses, SoItDoesIfAnEarlierOwnerPutItsTombstoneInABatch) {
   LogTombstones(40);
   RestartMetas();
   sim->RunFor(10s);
+  EXPECT_CODE(Remove("one more"), kOk);  // The witnesses then have only what this owner sends.
   for (int times = 0; times < 2; ++times) GoBackTo(before);
   Return();
   EXPECT_TRUE(ServesTheOtherKey());
@@ -188,25 +210,17 @@ TEST_P(Witnesses, ALostRemoveFromJustBeforeThatBatchIsNotUndone) {
   Restart(sim->nodes()[5]);
 }
 
-// The other nodes followed one history, and a disk tells of another. Neither has changed anything.
 TEST_P(Witnesses, TwoHistoriesWithoutAChangeCostADiskNothingAfterAWipe) {
-  BeginWithAStoppedNode(3);
-  const LedgerService::Contents before = sim->ledger().contents();
-  sim->Pause(sim->nodes()[2]);
-  RestartMetas();
-  sim->RunFor(30s);
-  sim->Kill(sim->nodes()[1]);
-  sim->ReplaceLedger(before);
-  RestartMetas();
-  sim->Resume(sim->nodes()[2]);
-  sim->RunFor(30s);
-  sim->ReplaceLedger({});
-  RestartMetas();
-  sim->Start(sim->nodes()[1]);
-  sim->RunFor(30s);
-  sim->Start(first());
-  sim->RunFor(20s);
+  BeginWithTwoLostHistories(/*with_a_remove=*/false);
   EXPECT_TRUE(first().Doubts(kept));
+}
+
+// A known issue. Only the later history's tombstones are logged again.
+TEST_P(Witnesses, ButOneRemoveInTheEarlierOfThemStillEmptiesIt) {
+  BeginWithTwoLostHistories(/*with_a_remove=*/true);
+  const auto dropped = [&](const Program& node) { return node.running() && !node.node->store().Find(kept); };
+  EXPECT_TRUE(std::ranges::any_of(sim->nodes(), dropped));
+  sim.reset();  // The checker may have ended the run at the first drop.
 }
 
 TEST_P(Witnesses, ALostRemoveThatTheyHadNoRoomForIsNotUndone) {
