@@ -182,7 +182,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
 - [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
 - [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
-- [held-shard-dropped-for-a-later-label.md](bugs/held-shard-dropped-for-a-later-label.md): A held shard is dropped when another disk tells of one lost change (open)
+- [held-shard-dropped-for-a-later-label.md](bugs/held-shard-dropped-for-a-later-label.md): A held shard is dropped at a further repair of the log (fixed in part)
 - [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
 - [hurried-reads-refused-puts.md](bugs/hurried-reads-refused-puts.md): Reads with a few milliseconds had patient puts refused
 - [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
@@ -192,7 +192,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [put-gave-up-before-its-abort.md](bugs/put-gave-up-before-its-abort.md): A put gave up when only a meta server was killed
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
 - [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
-- [pause-sent-the-nodes-to-the-old-file.md](bugs/pause-sent-the-nodes-to-the-old-file.md): a short pause sent the nodes to a server on a moved ledger's old file.
+- [pause-sent-the-nodes-to-the-old-file.md](bugs/pause-sent-the-nodes-to-the-old-file.md): A short pause sent the nodes to a server on a moved ledger's old file
 - [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk

@@ -27,13 +27,13 @@ uint64_t FirstEpochApart(const LogState& log, const LogState& other) {
   return remembers_parting && first != UINT64_MAX ? first : 0;
 }
 
-// Whether the other began with a repair, after all of this log. It has then left tombstones for nodes that it
+// Whether one began with a repair, after all of the other. It has then left tombstones for nodes that it
 // could not name, as far as its bounds say.
-bool BeganAfter(const LogState& other, const LogState& log) {
-  const uint64_t first = FirstEpochApart(other, log);
-  return first > log.position().epoch() && std::ranges::any_of(other.head.gaps(), [&](const wire::Gap& gap) {
-           return gap.members() > 0 && gap.epoch() == first;
-         });
+bool BeganAfter(const LogState& later, const LogState& earlier) {
+  const uint64_t first = FirstEpochApart(later, earlier);
+  return first > earlier.position().epoch() &&
+         std::ranges::any_of(later.head.gaps(),
+                             [&](const wire::Gap& gap) { return gap.members() > 0 && gap.epoch() == first; });
 }
 
 // A fork's tombstones vouch for nobody. But they still end what was put before the log went its own way, and

@@ -81,6 +81,8 @@ class Witnesses : public Story {
     RestartMetas();
     sim->Resume(sim->nodes()[2]);
     sim->RunFor(30s);
+    RestartMetas();  // So that this history has the later epoch.
+    sim->RunFor(20s);
     sim->ReplaceLedger({});
     RestartMetas();
     sim->Start(sim->nodes()[1]);
@@ -204,6 +206,7 @@ TEST_P(Witnesses, ALostRemoveFromJustBeforeThatBatchIsNotUndone) {
   LogTombstones(40);
   RestartMetas();
   sim->RunFor(10s);
+  EXPECT_CODE(Remove("one more"), kOk);
   GoBackTo(std::move(before));
   ExcuseDrop(first(), "k");
   Return();
