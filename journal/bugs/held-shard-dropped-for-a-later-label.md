@@ -28,3 +28,4 @@ More is held and less dropped, so `forget witnesses` releases more, with its usu
 - More changes are lost than a mark keeps: `AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfManyLostChanges`.
 - The only later mark is of a node that was not among the four with tombstones (50000444), or its label had no room. 128 KiB is about 45 full lists, so a busy pool of 256 shards gains little.
 - The marks tell of two lost histories, and the earlier has a change: `ButOneRemoveInTheEarlierOfThemStillEmptiesIt`.
+  A draft of it removed a real object. Its [restore that nothing showed](../doubt.md#what-is-left), with the only witness dead, brought that back, and the repair did not end it again.

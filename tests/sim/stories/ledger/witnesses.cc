@@ -75,7 +75,7 @@ class Witnesses : public Story {
     sim->Pause(sim->nodes()[2]);
     RestartMetas();
     sim->RunFor(30s);
-    if (with_a_remove) Remove("removed"), sim->RunFor(7s);
+    if (with_a_remove) Remove("never put"), sim->RunFor(7s);
     sim->Kill(sim->nodes()[1]);
     sim->ReplaceLedger(before);
     RestartMetas();
@@ -87,8 +87,7 @@ class Witnesses : public Story {
     RestartMetas();
     sim->Start(sim->nodes()[1]);
     sim->RunFor(30s);
-    sim->Start(first());
-    sim->RunFor(20s);
+    StartFirst();
   }
 
   // After a cold takeover, each of these logs a tombstone.
@@ -104,7 +103,7 @@ class Witnesses : public Story {
     sim->RunFor(40s);
   }
 
-  void Return() {
+  void StartFirst() {
     sim->on_replica = [this, check = sim->on_replica](Program& node, const node::ReplicaEvent& event) {
       copied_back |=
           &node == &first() && event.kind == node::ReplicaEvent::kPublished && event.version == kept;
@@ -112,6 +111,10 @@ class Witnesses : public Story {
     };
     first().running() ? sim->Resume(first()) : sim->Start(first());
     sim->RunFor(20s);
+  }
+
+  void Return() {
+    StartFirst();
     EXPECT_CODE(Read("removed", 1, 20s), kMiss);
     EXPECT_FALSE(first().Holds(removed));
   }
@@ -221,9 +224,8 @@ TEST_P(Witnesses, TwoHistoriesWithoutAChangeCostADiskNothingAfterAWipe) {
 // A known issue. Only the later history's tombstones are logged again.
 TEST_P(Witnesses, ButOneRemoveInTheEarlierOfThemStillEmptiesIt) {
   BeginWithTwoLostHistories(/*with_a_remove=*/true);
-  const auto dropped = [&](const Program& node) { return node.running() && !node.node->store().Find(kept); };
-  EXPECT_TRUE(std::ranges::any_of(sim->nodes(), dropped));
-  sim.reset();  // The checker may have ended the run at the first drop.
+  EXPECT_FALSE(first().Doubts(kept));
+  EXPECT_TRUE(copied_back);
 }
 
 TEST_P(Witnesses, ALostRemoveThatTheyHadNoRoomForIsNotUndone) {
