@@ -200,7 +200,6 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [old-backup-taken-for-a-fork.md](bugs/old-backup-taken-for-a-fork.md): Restoring an older backup emptied a node that had missed one remove
 - [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
-- [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota
 - [paused-in-a-commit.md](bugs/paused-in-a-commit.md): A put waits seconds for a node that is paused in its commit (open)
 - [prepared-date-replaced-the-committed.md](bugs/prepared-date-replaced-the-committed.md): A node's short pause failed puts that had a `ttl`
 - [probe-stopped-a-starting-node.md](bugs/probe-stopped-a-starting-node.md): The chart's liveness probe stopped a node that waited for a stalled drive
