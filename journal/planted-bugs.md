@@ -1,3 +1,52 @@
 # The planted bugs, after the round of fixes
 
-A fixer, which was a model, ran `make test-planted` and wrote the tests named here.
+A fixer, which was a model, ran `make test-planted` and wrote the tests named here. Nobody else has checked them. The runs had 8 cores, at first shared with compilers.
+
+## The runs
+
+| Run | Commit | What ran | Outcome |
+| --- | --- | --- | --- |
+| 1 | `c08c5657` | All but three bugs in headers. It was stopped after 6 minutes, since slow cases held its jobs | 37 caught. The tree with no bug had no verdict |
+| 2 | `c08c5657` | The rest but the answer about an old entry, with only each story's first seed, 40 seeds and five suites of unit tests | 154 caught, and 30 not |
+| 3 | `9d9e76cd`, with the first new tests | The three in headers, and no bug | 3 caught. [Seed 312](#seed-312) failed with no bug |
+| 4 | `d9c1c851`, with more | Those with no known catcher | It did not start, since two bugs had ceased to fit. A second try was stopped for the next run, with 9 of 29 caught and none missed |
+
+Of the 30, 10 were caught by a later seed of a story, and 10 by a unit test that the runner had left out. The other 10 passed on every seed of the stories that were meant for them.
+They were not put to all the other tests, so some may have been caught there by chance.
+
+## What had become weaker
+
+| Planted bug | Why it passed | What catches it now |
+| --- | --- | --- |
+| A standby that is behind makes a miss | The standby knew the new version, probably from its holders | `AStandbyThatHearsNobodyMakesNoMissOfANewerVersion` |
+| An earlier run stays in an older view | By reading, the list of ousted runs now covers it. That is short, and older servers ignore it | `NorIsMemoryOfTheRunBeforeTakenForTheLatest` also counts the log's absent runs |
+| A stale quota is enforced after a wipe | Nodes now give their quotas back | `NodesThatMissedAQuotaDoNotOutvoteOneThatHeardOfIt`, on 7 seeds of 8 |
+| A paused server puts a lifted quota back | The same | `NorDoesItIfNoNodeHasHeardAndOnlyAPausedServerKnows` |
+| A quota evicts for a surplus copy | Not traced | `ASurplusReplicaThatRejoinsItsSetYieldsAsACopyDoes` |
+| A lease counts from its arrival | Not traced | `ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut` also times the lease |
+| An owner that was cut off repairs at once | Not traced | `AnOwnerThatWasCutOffRepairsNothingWhileTheLastNodeMayStillBeDialling` |
+| A spare is made without asking the keeper | Not traced. Two more stories with a returning holder passed too | `NorIfItLosesPowerJustAsARepairFromItEnds` |
+| A listing does not wait for unknown inventories | No story of listing had one | `WaitsForANodeThatANewOwnerHasYetToHear` |
+| A clear has no tombstone after its pass | By reading, witnesses now keep the first. No story brought an object back | `ANodeThatBecameAbsentDuringItBringsNothingBackMuchLater` checks the log's floor |
+
+The second and the last check the log, and not an answer to a client.
+
+**The answer about an old entry** had long been missed. A lost version that returns while a put is being prepared replaces that put's entry, and with the bug the owner then crashes: `ALostObjectThatComesBackWhileAPutIsPreparedStaysAsItWas`.
+Its first form paused a holder for 1.9 s. Within the hour a fix had puts give such a holder up sooner, and the bug was missed again. It now waits only for the lost version.
+
+**A new fix hid another at once.** Since nodes keep a batch that a new mark lacks, the story of a batch that is loaded at a takeover passed without that load. `SoItDoesIfEveryWitnessHasStartedSinceThatOwner` does not.
+
+**The benchmarks' checker** had nothing to find in 2 of 37 runs with the needless repair. The owner wanted 104 repairs, and made none in up to 15 s. Those pools had ended with 112 objects, against 111 in the three others that were looked at.
+We guess that no spare could be taken, but did not trace it. A longer wait did not help, so the servers now restart twice.
+
+## Seed 312
+
+After a wipe, the log was repaired from one empty node, and used epoch 1 again. A remove's stamp was then below that of the put, which had the old epoch 1. The holder came back and was rightly held, but once the operator forgot the witnesses, the object returned.
+Real servers put the date in their epochs, and ordinary seeds do not. `ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs` fails on all four seeds without dates, and passes with them. A real server whose clock is behind the lost epoch would do the same.
+No check was changed. Later fixes reshuffled the seeds, so another can fail in this way.
+
+## Making it short
+
+Most of a bug's time went on stories that pass: 71 s for the first seed of all 735. Compiling one file takes about 9 s, and `-O0` saved only a fifth of that.
+So `catchers.json` names each bug's last catcher, which runs first. If that passes, everything runs as before, now spread over the jobs.
+Three bugs in common headers still took 13 minutes together.

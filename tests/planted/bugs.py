@@ -1517,6 +1517,48 @@ BUGS = [
         "lags && false ? saving_.amount",
     ),
     Bug(
+        "the log: witnesses lose the last batch at a takeover",
+        "src/meta/log/tombstones.cc",
+        "log.last_batch = std::move(recent);",
+        "",
+    ),
+    Bug(
+        "the log: a new owner's first mark displaces a witness's batch",
+        "src/node/control/shard_state.cc",
+        "before.recent().size() > mark_.recent().size()",
+        "false",
+    ),
+    Bug(
+        "the log: two histories without a change cost a disk its objects",
+        "src/meta/log/recall.cc",
+        "histories.size() == 1 && !joins",
+        "!joins",
+    ),
+    Bug(
+        "the log: a history that began after a restored backup is taken for a fork",
+        "src/meta/log/recall.cc",
+        "return first > log.position().epoch() &&",
+        "return false &&",
+    ),
+    Bug(
+        "disks: a label has no tombstones",
+        "src/node/restart/label_control.cc",
+        "128 * kKiB",
+        "0",
+    ),
+    Bug(
+        "rival pools: a node follows one that never served",
+        "src/node/control/allegiance.cc",
+        "!other.second.has_served",
+        "false",
+    ),
+    Bug(
+        "disks: one that is missing at an upgrade with kept memory is not awaited",
+        "src/meta/ownership/named_drives.cc",
+        "node.heartbeat.kept_disks()",
+        "false",
+    ),
+    Bug(
         "disks: a restart forgets what was read",
         "src/node/restart/store_drives.cc",
         "if (used) tier_.NoteUse(*replica);",

@@ -164,8 +164,9 @@ class Trial(NamedTuple):
         keys = [f"k{i}" for i in range(150)]
         lines: list[dict[str, object]] = [{"nodes": 3, "node_bytes": 8 << 20, "etcds": 0}]
         lines += [{"t": i / 100, "op": "put", "key": key, "size": 200_000} for i, key in enumerate(keys)]
-        lines += [{"t": 2, "op": "fault", "action": "restart", "target": f"meta:{i}"} for i in range(2)]
-        lines += [{"t": 10, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
+        for at in (2, 11):  # After about one restart in twenty, needless repairs are wanted but not made.
+            lines += [{"t": at, "op": "fault", "action": "restart", "target": f"meta:{i}"} for i in range(2)]
+        lines += [{"t": 20, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
         build = self.program("rangewell_program").parents[1]
         workload = build / "overfill.jsonl"
         workload.write_text("".join(json.dumps(line) + "\n" for line in lines))

@@ -267,14 +267,14 @@ TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
 
 // The slow node's answer is about an entry that the owner has replaced meanwhile.
 TEST_P(Story, ALostObjectThatComesBackWhileAPutIsPreparedStaysAsItWas) {
-  Begin();
+  Begin({.shards = 1});
   Program& holder = PutOnAbsentNode("k");
   const Version lost = Latest("k").version;
   const Call& put = sim->Put(0, "k", kSize, 30s);
   Program& slow = UntilHalfPrepared("k");
   sim->Pause(slow);
   sim->Resume(holder);
-  sim->RunFor(1900ms);
+  Until([&] { return holder.node->store().leases().CoverAll(holder.process->Now()); });
   sim->Resume(slow);
 
   EXPECT_CODE(sim->Await(put), kOk);

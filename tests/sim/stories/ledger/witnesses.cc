@@ -176,6 +176,19 @@ TEST_P(Witnesses, SoItDoesIfAnEarlierOwnerPutItsTombstoneInABatch) {
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
+TEST_P(Witnesses, SoItDoesIfEveryWitnessHasStartedSinceThatOwner) {
+  BeginWithASleeper();
+  LedgerService::Contents before = sim->ledger().contents();
+  ASSERT_TRUE(Remove("removed").yes);
+  LogTombstones(40);
+  RestartMetas();
+  for (int i = 1; i < 6; ++i) sim->RunFor(5s), Restart(sim->nodes()[i]);
+  sim->RunFor(20s);
+  GoBackTo(std::move(before));
+  Return();
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
 TEST_P(Witnesses, SoItDoesIfTheNextOwnerDiesBeforeItHasReadThatBatch) {
   BeginWithASleeper();
   LedgerService::Contents before = sim->ledger().contents();
