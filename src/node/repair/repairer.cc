@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxJobs = 4096;
 constexpr Duration kIdleLimit = 1s;
+// A drive may take 5 s for a read, and a copy tries its other sources first.
+constexpr Duration kAwaitDriveFor = 7s;
 // Nothing tells it that a drive has saved enough, or that an offered spare has gone in another way.
 constexpr Duration kLookForRoomEvery = 2ms;
 constexpr Duration kAwaitRoomFor = 2s;
@@ -30,9 +32,19 @@ void Repairer::Add(Job job) {
   if (!copy_ && !next_timer_->pending()) StartNext();
 }
 
+// A copy from a slow drive may take minutes, so it gives way to the jobs that have other sources.
+bool Repairer::HoldsUpOthers() const {
+  const Time since = connections_.loop().Now() - kAwaitDriveFor;
+  return copy_ && copy_->download && copy_->began <= since && copy_->download->KeptWaiting(since) &&
+         std::ranges::any_of(jobs_, [&](const Job& job) {
+           return !job.vacate && !std::ranges::is_permutation(job.sources, jobs_.front().sources);
+         });
+}
+
 // If this node is the slow one, another will make them sooner, and those behind the overdue one too.
 void Repairer::HandBackOverdue() {
   const Time now = connections_.loop().Now();
+  if (HoldsUpOthers()) GiveUpOnSources();
   bool overdue = false;
   for (auto job = jobs_.begin() + (copy_ ? 1 : 0); job != jobs_.end();) {
     overdue |= !job->vacate && now >= job->added + kRepairPatience;
@@ -122,6 +134,7 @@ void Repairer::Fill() {
           .manifest = copy_->manifest,
           .job = {.pieces = copy_->pieces, .bytes = offset, .kind = transfer::JobKind::kRepair},
           .idle_limit = kIdleLimit,
+          .idle_limit_if_filling = kAwaitDriveFor,
           .copy = true,
           .report_progress = true},
       static_cast<Observer&>(*this));

@@ -52,6 +52,7 @@ class Repairer final : transfer::Download::Observer {
     std::optional<transfer::Download> download;
   };
 
+  bool HoldsUpOthers() const;
   void HandBackOverdue();
   void StartNext();
   void Vacate();

@@ -11,6 +11,7 @@ constexpr uint64_t kMinCallToShare = 4 * kMiB;
 constexpr uint64_t kMinChunkToShare = 256 * kKiB;
 // From a more distant node, the copy that a confirmation spares is not worth its round trip.
 constexpr Duration kMaxDistanceToConfirm = 1ms;
+constexpr Duration kLongWait = 400ms;
 
 JobSpec AlignedToParts(JobSpec job, const Manifest& manifest) {
   job.alignment = manifest.parts().part_size();
@@ -116,7 +117,11 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
                        .check_at = permit.check_at};
   // A relay passes each part on as it comes. After a chunk has been cut short, every byte that comes is kept.
   request.will_confirm = !options_.keep_residues && !cut_short_ && permit.distance <= kMaxDistanceToConfirm;
-  request.on_late = [this, id = permit.id](const Progress& progress) {
+  request.on_late = [this, id = permit.id, on_this_loop](const Progress& progress) {
+    if (on_this_loop) {
+      filling_ = progress.filling;
+      if (filling_ && loop_.Now() - progress.last_byte > kLongWait) last_long_wait_ = loop_.Now();
+    }
     const Decision decision = job_.OnTick(id, progress);
     if (decision.stalled) {
       loop_.Post(lifetime_.Guard([this] {
@@ -143,6 +148,7 @@ void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   requests_.erase(request);
   if (permit.id == counted_by_ && !FoundTheObject(result)) counted_by_ = 0;
   advanced_ |= result.verified_to > 0;
+  filling_ &= result.outcome == FetchResult::kOverdue;
   cut_short_ |= result.outcome != FetchResult::kDone && result.header && result.header->to_be_confirmed();
   // The node looks for itself, since the damage may have been done on the way.
   if (result.outcome == FetchResult::kCorrupt) {
@@ -179,10 +185,13 @@ void Download::NoteVerified(uint64_t begin, uint64_t end) {
   if (verified_to_ > before) observer_.OnVerified(verified_to_);
 }
 
-void Download::WatchForIdleness() {
+void Download::WatchForIdleness(Duration idle) {
   if (!idle_timer_) idle_timer_ = loop_.NewTimer();
-  idle_timer_->Set(loop_.Now() + options_.idle_limit,
-                   [this] { std::exchange(advanced_, false) ? WatchForIdleness() : Stop(Ending::kIdle); });
+  idle_timer_->Set(loop_.Now() + options_.idle_limit, [this, idle = idle + options_.idle_limit] {
+    if (std::exchange(advanced_, false)) return WatchForIdleness();
+    if (!filling_ || idle >= options_.idle_limit_if_filling) return Stop(Ending::kIdle);
+    WatchForIdleness(idle);
+  });
 }
 
 // This may be called from inside a fetch's callback, so the fetches on this loop are cancelled a moment

@@ -60,9 +60,10 @@ class Download {
   struct Options {
     Version version;
     Manifest::Ptr manifest;
-    JobSpec job;               // Its alignment is set from the manifest.
-    Duration idle_limit{};     // If set.
-    uint32_t relay_depth = 0;  // These three are as in wire::Read.
+    JobSpec job;                       // Its alignment is set from the manifest.
+    Duration idle_limit{};             // If set.
+    Duration idle_limit_if_filling{};  // Instead, while the source answers that the bytes are coming.
+    uint32_t relay_depth = 0;          // These three are as in wire::Read.
     bool copy = false;
     bool accept_expired = false;
     Revocable* access = nullptr;  // As in FetchRequest.
@@ -80,6 +81,9 @@ class Download {
 
   bool stopping() const { return ending_.has_value(); }
   bool has_sources() const { return has_sources_; }
+
+  // Whether a source that is filling has kept it waiting long, at some time after `since`.
+  bool KeptWaiting(Time since) const { return last_long_wait_ > since; }
 
  private:
   struct Request {
@@ -99,7 +103,7 @@ class Download {
   FetchRequest RequestFor(const Permit& permit, std::span<const Piece> pieces, bool on_this_loop);
   void Fetched(Requests::iterator request, const FetchResult& result);
   void NoteVerified(uint64_t begin, uint64_t end);
-  void WatchForIdleness();
+  void WatchForIdleness(Duration idle = 0s);
   void EndOnceQuiet();
   void End();
 
@@ -123,6 +127,8 @@ class Download {
   std::map<uint64_t, uint64_t>
       verified_beyond_;    // From where to where, for chunks that are ahead of the rest.
   bool advanced_ = false;  // Since the idle timer was set.
+  bool filling_ = false;   // As the last request to be late was told.
+  std::optional<Time> last_long_wait_;
   std::unique_ptr<io::Timer> idle_timer_;
 };
 

@@ -15,8 +15,9 @@ struct Candidate {
   std::shared_ptr<Peer> peer;
   bool local = false;
   int rank = 0;
-  Duration handicap{};    // Drawn at random, so that equal sources share the jobs.
-  bool declined = false;  // A chunk of this job, because of its queue.
+  Duration handicap{};      // Drawn at random, so that equal sources share the jobs.
+  bool declined = false;    // A chunk of this job, because of its queue.
+  bool slow_drive = false;  // It kept this job, a repair, waiting for its last chunk.
 };
 
 // A chunk that has been granted, and has not ended.
@@ -32,6 +33,7 @@ struct InFlight {
   int aborts_before = 0;  // Its job's, when it was granted.
   bool behind_own_bytes = false;
   bool window_in_use = false;
+  bool awaited_drive = false;
 };
 
 struct JobState : Waiter {

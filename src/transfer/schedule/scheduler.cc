@@ -24,6 +24,9 @@ constexpr Duration kChunkTime = kLinkTarget / kMaxChunksPerJob;
 // each.
 constexpr uint64_t kMinChunk = 32 * kKiB;
 constexpr uint64_t kMaxChunk = 8 * kMiB;
+// A slow drive takes as long for a small chunk as for this, which a node reads at once. One such chunk at a
+// time leaves the link mostly idle.
+constexpr uint64_t kChunkOfSlowDrive = 2 * kMiB;
 
 // A call that takes this long on the link goes in the background, while it has time to spare.
 constexpr Duration kLongFrom = 30ms;
@@ -63,6 +66,7 @@ void Scheduler::Dispatch(Job& job, Time now) {
   job.unlink();
   while (!job.queue.empty() && !job.sources.empty() && job.in_flight.size() < kMaxChunksPerJob) {
     const Candidate& source = BestSource(job, now);
+    if (source.slow_drive && !job.in_flight.empty()) return;
     if (Credit& credit = CreditFor(job, source, now); !credit.Admits(job))
       return void(credit.queue.insert(job));
     Send(job, source, now);
@@ -154,7 +158,7 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
                                           .aborts_before = job.aborts,
                                           .behind_own_bytes = peer.bytes_in_flight > 0 || credit.bytes > 0});
   if (sent.flow != nullptr) {
-    sent.chunk = job.queue.Take(sent.flow->window.ChunkSize());
+    sent.chunk = job.queue.Take(source.slow_drive ? kChunkOfSlowDrive : sent.flow->window.ChunkSize());
     sent.charge = sent.chunk.bytes;
     sent.window_in_use = !job.queue.empty() || 2 * (credit.bytes + sent.charge) >= sent.flow->window.size();
   } else {

@@ -32,6 +32,14 @@ auto FindChunk(JobState& job, uint64_t permit) {
   return found;
 }
 
+// The job's other sources are tried before it waits for this one.
+void NoteSlowDrive(JobState& job, const Peer& peer) {
+  for (Candidate& source : job.sources) {
+    if (source.peer.get() == &peer && !std::exchange(source.slow_drive, true))
+      source.rank += static_cast<int>(job.sources.size());
+  }
+}
+
 // The time for which bytes lay in a host comes from a clock that may have been set meanwhile, so it is
 // believed only so far.
 Duration OnPath(Duration trip, Duration held) { return std::max(trip - held, trip / 16); }
@@ -57,6 +65,9 @@ void Scheduler::OnReply(Job& job, uint64_t permit, const Reply& reply, Time now)
   }
   if (reply.outcome == Reply::kDelivered) {
     job.aborts = 0;
+    if (chunk.source.slow_drive && !chunk.awaited_drive) {
+      for (Candidate& source : job.sources) source.slow_drive &= source.peer.get() != &peer;
+    }
   } else {
     job.queue.PutBack(chunk.chunk, reply.good_to);
   }
@@ -149,9 +160,13 @@ Decision Scheduler::OnTick(Job& job, uint64_t permit, const Progress& progress, 
   const Duration silence = now - progress.last_byte;
   const Duration time_left = job.spec.deadline - now;
   Decision decision{.check_at = now + std::max(timeout, std::min(late, time_left)) / 2};
-  if (progress.filling && time_left > now - job.submitted) {
+  if (progress.filling && chunk.source.slow_drive) {
+    // Asking again would begin the read anew. The repair's own idle limit ends this wait.
+    chunk.awaited_drive |= silence > kAskFillingRelayAfter;
+  } else if (progress.filling && time_left > now - job.submitted) {
     decision.abort =
         silence > timeout + std::min(kAskFillingRelayAfter * (1 << chunk.aborts_before), time_left / 4);
+    if (decision.abort && job.spec.kind == JobKind::kRepair) NoteSlowDrive(job, peer);
   } else {
     peers_.NoteLate(peer, chunk.granted, now);
     const auto shunned = [&](const Candidate& source) { return source.peer->breaker.Open(now); };

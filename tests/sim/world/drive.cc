@@ -58,8 +58,9 @@ void Drive::Submit(std::vector<Transfer> transfers, Done done) {
   const Duration delay = transfers.empty()  ? dice_.Magnitude(1us, 100us)
                          : dice_.Percent(1) ? dice_.Magnitude(usual_delay_, 50ms)
                                             : dice_.Magnitude(usual_delay_ / 4, usual_delay_);
+  const bool reads = !transfers.empty() && transfers.front().direction == Transfer::kRead;
   batches_.emplace(++last_batch_, std::pair(std::move(transfers), std::move(done)));
-  RunAfter(delay, last_batch_);
+  RunAfter(reads ? delay + medium_.slowness : delay, last_batch_);
 }
 
 void Drive::RunAfter(Duration delay, uint64_t number) {

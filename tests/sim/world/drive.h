@@ -24,6 +24,7 @@ class Medium {
 
   uint64_t one_write_fails_in = 500;  // Or 0, for none.
   std::set<uint64_t> unwritten_ends;  // Where a failed write ended, and no sound one has ended since.
+  Duration slowness = 0s;             // Each read takes so much longer.
   bool stalled = false;
   bool reads_fail = false;
   bool opens = true;  // If not, it must be stalled too.
