@@ -1537,7 +1537,7 @@ BUGS = [
     Bug(
         "the log: a history that began after a restored backup is taken for a fork",
         "src/meta/log/recall.cc",
-        "return first > log.position().epoch() &&",
+        "return first > earlier.position().epoch() &&",
         "return false &&",
     ),
     Bug(
