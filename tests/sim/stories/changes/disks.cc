@@ -2,6 +2,7 @@
 #include "meta/log/cell_checksum.h"
 #include "node/store_disk.h"
 #include "stories/story.h"
+#include "wire/fields.h"
 
 namespace rangewell::sim {
 namespace {
@@ -806,8 +807,11 @@ TEST_P(Disks, AWipeAndThenARestoreCostOneThatMissedNoChangeNothing) {
   ASSERT_TRUE(holder->Holds(version));
   sim->Stop(*holder);
   sim->RunFor(kCheckpointed);
+  const auto last_logged = [&] { return wire::StampOf(Head("removed 0").end_of_tombstones().logged()); };
+  const Stamp logged = last_logged();
   sim->ReplaceLedger({});
   sim->RunFor(kCheckpointed);
+  EXPECT_EQ(last_logged(), logged);  // With few shards, the witnesses' last batch would hide a later date.
   RestartMetas();
   sim->RunFor(kCheckpointed);
   sim->ReplaceLedger(before);
