@@ -10,3 +10,9 @@
 A move whose *write* fails is now due again after the drive's rest. On a drive with segments of 1 MiB, the failed writes can use up the room for that: 3 of 30 neighbours were still overwritten in a trial, against 11 before.
 
 **The test.** `ABadBlockCostsOnlyItsObject`, `AReadThatFailsOnceCostsNothing` and `AMoveWhoseWriteFailsIsMadeAgain`. All failed without the fix.
+
+## What the fix broke
+
+A tester of the fixes, a model, had all reads of a full drive fail for 2 s, and **lost 996 of 1,112 objects, against 31 before the fix.** Each failed move wrote zeros, which brought the next move due, and nothing rested the drive any more. I had thought of that case, and wrongly guessed that only puts would advance the log.
+
+Two unreadable moves within 10 s now rest the drive. Neither is tried again, or two bad blocks would rest it over and over. `MovesWhoseReadsAllFailDoNotOverwriteTheDrive` failed before that.

@@ -17,3 +17,9 @@ A repair, a promotion or a quota takes an outgoing replica's memory only if its 
 The tester's script now loses none of the 20, nor with a quota that is set after the failure. With one that is set before, it still loses 14. By reading, those had [left memory for the quota](../quotas-and-disks.md#the-price) while the drive was sound.
 
 **The tests.** `NoPutSendsAnObjectInUseToADriveThatHasFailed` and those that follow it.
+
+## What the fix broke
+
+A tester of the fixes, a model, flipped one bit on a drive. For a minute puts then evicted unsaved objects in place of those that the drive had, and 55 to 67 were lost.
+
+Only a drive that is resting or failing now keeps objects in memory. `OneDamagedCopyKeepsNoOtherInMemory` failed before that.

@@ -13,3 +13,8 @@ Ranking by whether a drive is busy at this instant was weighed. Two drives could
 So until it lags, a hung drive still costs what a node with only that drive would lose.
 
 **The test.** `LargeObjectsGoToTheOtherDriveWhileOnesWritesHang` lost 12 objects without the fix.
+
+## Still open
+
+A tester of the fixes, a model, drained 50 MiB onto such a node, whose memory was full of objects of 8 MiB. The drain timed out after 45 s, as it did before the fix. Nothing was lost.
+By reading, a copy still counts what the hung drive has, or is saving, as memory that is about to be free. No fix was built: no tester was left to try one. `ButARepairStillFindsNoRoomBesideIt` asserts today's behaviour.

@@ -6,7 +6,13 @@
 
 **The cause.** The summary that ends a full segment was written once, and nothing looked at the result. Later labels named objects that no summary listed.
 
-**The fix.** One that fails is kept, and written again before each label. It is given up after three failures that each followed a sound label, as a bad block. Each of those rests the drive for 10 s.
+**The fix.** One that fails is kept, and written again before each label. It is given up after three failures that each followed a sound label, as a bad block.
 The metric still does not count such a segment's objects.
 
 **The test.** `AFullSegmentsSummaryThatFailsOnceIsWrittenAgain`, which failed without the fix.
+
+## What the fix broke
+
+A tester of the fixes, a model, put a bad block under a summary. Each repeat renewed the drive's rest, so 262 objects were evicted unsaved, against 130 before.
+
+A repeat that fails no longer rests the drive. The same test asserts that, and failed without it.

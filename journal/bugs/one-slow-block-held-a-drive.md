@@ -12,3 +12,9 @@ Probing as soon as the reads are given up was weighed, for a block whose read ne
 So each read of a slow block still stalls the drive from its fifth second until it ends.
 
 **The test.** `OneSlowBlockDoesNotKeepItStalled`, which failed without the fix.
+
+## What the fix broke
+
+A tester of the fixes, a model, made all but the first 4 MiB of a drive slow. One quick probe ended the stall, and late answers then kept it from stalling again, so its keys could be neither read nor put.
+
+The probes now go to segments at random, and four in a row must be quick. `NorDoesOneFastSegmentEndItsStall` failed before that. A drive that is slow in about half of its segments can still pass them.

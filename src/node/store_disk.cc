@@ -69,12 +69,11 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
   return {};
 }
 
-// One damaged copy leaves a drive unsound for a minute, which is too long to hold up repairs.
+// One damaged copy leaves a drive unsound for a minute, which is no reason to evict other objects.
 bool Store::Disk::CanLeaveMemory(const Replica& replica) {
   const DiskPin copy = tier_.Open(replica);
-  if (!copy) return false;
-  if (replica.outgoing) return !copy->log.resting() && !copy->log.failing();
-  return tier_.IsSound(copy->log, Now()) && !tier_.IsTooLateToMove(replica);
+  return copy && !copy->log.resting() && !copy->log.failing() &&
+         (replica.outgoing || !tier_.IsTooLateToMove(replica));
 }
 
 Replica* Store::Disk::NextSaved() {
@@ -174,7 +173,8 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   Replica* replica = tier_.Find(job.from ? *job.from : *job.copy);
   if (replica == nullptr) return;
   if (job.from && !succeeded) {
-    if (job.from->log.resting()) tier_.NoteUse(*replica);  // Its write failed, so it is tried again.
+    // If its write failed, it is tried again.
+    if (job.from->log.resting() && !job.unreadable) tier_.NoteUse(*replica);
     return;
   }
   if (job.from) return tier_.Moved(*replica, job.copy), NoteSharing(*replica);

@@ -232,7 +232,7 @@ void DiskLog::WriteSummary(Drive::Done then) {
 }
 
 // If it fails, it is written again before each label, until its blocks prove to be bad.
-void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary) {
+void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary, bool repeat) {
   if (summary->sequence + geometry_.segment_count < segments_begun_) return;
   BlockBuffer frame = EncodeSummary(geometry_, {summary->sequence, run_}, summary->listings);
   RW_CHECK(summary->data_blocks + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
@@ -242,6 +242,7 @@ void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary) {
                summary->failures += std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
                if (summary->failures < kFailuresOfABadBlock) failed_summaries_.push_back(summary);
              });
+  writes_.back()->repeat = repeat;
 }
 
 void DiskLog::WriteLabel(const std::function<Label()>& make) {
@@ -276,7 +277,7 @@ void DiskLog::ContinueLabels() {
   const auto write = [this, label](const Drive::Done& then) {
     FlushAnd([this, label, then](int error) { error != 0 ? then(error) : WriteLabelFrame(*label, then); })(0);
   };
-  for (const auto& summary : std::exchange(failed_summaries_, {})) WriteLastSummary(summary);
+  for (const auto& summary : std::exchange(failed_summaries_, {})) WriteLastSummary(summary, /*repeat=*/true);
   if (summarized_ < summary_.size() && !summary_is_bad_) return SummarizeAndLabel(write, end);
   // A summary may be on its way.
   Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = [write, end](int) { write(end); }}));
@@ -386,7 +387,8 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
   }
 }
 
-// One that fails costs only its own object's move. `then` has the buffer.
+// One that fails costs only its own object's move. Two such objects rest the drive, or moves in vain could
+// overwrite all of it. `then` has the buffer.
 void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
                              const std::function<void()>& then) {
   drive_->Submit({read}, [this, saving, read, tries, then](int error) {
@@ -394,6 +396,10 @@ void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive:
     ++counters_.errors;
     if (tries > 1) return SubmitMoveRead(saving, read, tries - 1, then);
     saving->failed = true;
+    const Time now = owner_.Now();
+    if (!std::exchange(saving->job.unreadable, true) &&
+        now < std::exchange(unreadable_at_, now) + kDriveRestsFor)
+      resting_until_ = now + kDriveRestsFor;
     std::ranges::fill(read.bytes, std::byte{});
     then();
   });
@@ -412,7 +418,7 @@ void DiskLog::Retire() {
     const std::shared_ptr<Write> write = std::move(writes_.front());
     writes_.pop_front();
     const int error = *write->error;
-    if (error != 0) NoteWriteError(error);
+    if (error != 0 && !write->repeat) NoteWriteError(error);
     for (const auto& [saving, ends_here] : write->objects) {
       saving->failed |= error != 0;
       if (!ends_here) continue;

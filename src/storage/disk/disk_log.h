@@ -25,7 +25,8 @@ class DiskLog {
   struct Job {
     std::shared_ptr<DiskCopy> copy;  // The log fills in its fragments.
     Holding holding;
-    DiskPin from = nullptr;  // If it is moved from this drive's oldest segments, and not saved from memory.
+    DiskPin from = nullptr;   // If it is moved from this drive's oldest segments, and not saved from memory.
+    bool unreadable = false;  // That is why its move failed.
   };
 
   // The log calls it from the drive's callbacks.
@@ -139,6 +140,7 @@ class DiskLog {
     std::vector<std::pair<std::shared_ptr<Saving>, bool>> objects = {};  // And whether each ends here.
     // They fill parts of the buffer first.
     std::vector<std::pair<std::shared_ptr<Saving>, Drive::Transfer>> reads = {};
+    bool repeat = false;            // Of one that has already rested the drive.
     std::optional<int> error = {};  // Once it has ended.
     Drive::Done then = {};          // Once those before it have too.
   };
@@ -171,7 +173,7 @@ class DiskLog {
   static size_t SummaryBytesOf(const Job& job);
   uint64_t BlocksLeftInSegment() const;
   void WriteSummary(Drive::Done then);
-  void WriteLastSummary(const std::shared_ptr<LastSummary>& summary);
+  void WriteLastSummary(const std::shared_ptr<LastSummary>& summary, bool repeat = false);
   void ContinueLabels();
   void SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end);
   void WriteLabelFrame(const Label& label, const Drive::Done& then);
@@ -188,7 +190,7 @@ class DiskLog {
   bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
   void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
               int error);
-  void Probe(uint64_t blocks, uint64_t segment);
+  void Probe(uint64_t blocks, uint64_t number, int quick);
   void NoteAnswer();
 
   Owner& owner_;
@@ -250,7 +252,8 @@ class DiskLog {
   uint64_t last_stored_ = 0;  // The number on the drive is higher, if the drive came with a higher one.
   KeptLabel durable_;         // Without a frame.
   bool moves_unflushed_ = false;
-  std::set<Version> suspects_;  // Those that are being read again.
+  Time unreadable_at_ = kLongAgo;  // When a move last was.
+  std::set<Version> suspects_;     // Those that are being read again.
   bool probing_ = false;
   Rereads rereads_;
 

@@ -17,6 +17,7 @@ constexpr uint64_t kMaxBytesBeingRead = 128 * kMiB;
 constexpr uint64_t kSubmitReadsBelow = 16 * kMiB;
 // Each keeps the buffer of its read. Others get their turn when they are next asked for.
 constexpr size_t kMaxSuspects = 16;
+constexpr int kQuickProbesToResume = 4;  // In a row.
 
 }  // namespace
 
@@ -72,7 +73,7 @@ void DiskLog::EndRead(uint64_t number, const QueuedRead& read, int error) {
   } else if (!stalled_ || owner_.Now() < read.asked + kStalledAfter) {
     NoteAnswer();
   } else if (!std::exchange(probing_, true)) {
-    Probe(std::min<uint64_t>(BlocksFor(read.bytes), geometry_.segment_blocks), /*segment=*/0);
+    Probe(std::min<uint64_t>(BlocksFor(read.bytes), geometry_.segment_blocks), number, /*quick=*/0);
   }
   std::unique_lock lock(reads_mutex_);
   bytes_submitted_ -= read.bytes;
@@ -107,15 +108,17 @@ void DiskLog::Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers
   });
 }
 
-// No reader gets anything from a drive that answers only once they have been given up. Each probe is at a new
-// place, since only a few blocks may be slow, and at one that has been written, or it might not reach the
+// No reader gets anything from a drive that answers only once they have been given up. The probes are
+// scattered, since a few blocks may be slow, or a few fast. One of an unwritten segment might not reach the
 // device.
-void DiskLog::Probe(uint64_t blocks, uint64_t segment) {
+void DiskLog::Probe(uint64_t blocks, uint64_t number, int quick) {
   const auto buffer = std::make_shared<BlockBuffer>(blocks);
-  drive_->Submit({{Drive::Transfer::kRead, geometry_.OffsetOf(segment, 0), buffer->bytes()}},
-                 [this, buffer, blocks, segment, began = owner_.Now()](int) {
-                   probing_ = stalled_ && owner_.Now() >= began + kStalledAfter;
-                   probing_ ? Probe(blocks, (segment + 1) % segments_begun_) : NoteAnswer();
+  const uint64_t offset = geometry_.OffsetOf(Scramble(number) % segments_begun_, 0);
+  drive_->Submit({{Drive::Transfer::kRead, offset, buffer->bytes()}},
+                 [this, buffer, blocks, number, quick, began = owner_.Now()](int) {
+                   const int in_a_row = owner_.Now() < began + kStalledAfter ? quick + 1 : 0;
+                   probing_ = stalled_ && in_a_row < kQuickProbesToResume;
+                   probing_ ? Probe(blocks, number + 1, in_a_row) : NoteAnswer();
                  });
 }
 

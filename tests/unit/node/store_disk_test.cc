@@ -741,6 +741,28 @@ TEST_F(StoreWithMovesDue, AReadThatFailsOnceCostsNothing) {
   EXPECT_TRUE(failed);
 }
 
+TEST_F(StoreWithDisk, MovesWhoseReadsAllFailDoNotOverwriteTheDrive) {
+  Start(4 * kMiB, 32 * kMiB);
+  while (puts_ < 400) Put();
+  for (const uint64_t number : Saved()) store_->Open(VersionFor(number), Store::kRead);
+  const size_t saved = Saved().size();
+  drives_[0]->read_error = EIO;
+  for (int i = 0; i < 60; ++i) Put();
+  EXPECT_GT(Saved().size(), saved * 3 / 4);
+}
+
+TEST_F(StoreWithDisk, OneDamagedCopyKeepsNoOtherInMemory) {
+  Start(4 * kMiB, 32 * kMiB);
+  Put(), PushOut(Put());
+  for (int i = 0; i < 3; ++i) store_->Open(VersionFor(0), Store::kRead), RunDrives();
+  ASSERT_TRUE(store_->Peek(VersionFor(0)));
+  drives_[0]->bytes[OffsetOf(1)] ^= std::byte{1};
+  ASSERT_FALSE(ReadFromDisk(1));
+  now_ += 20s;
+  while (store_->stats().evictions == 0) PutAlone();
+  EXPECT_TRUE(OnDisk(0));
+}
+
 TEST_F(StoreWithDisk, AMoveWhoseWriteFailsIsMadeAgain) {
   Start(4 * kMiB, 32 * kMiB);
   while (puts_ < 280) Put();
@@ -795,6 +817,31 @@ TEST_F(StoreWithDisk, LargeObjectsGoToTheOtherDriveWhileOnesWritesHang) {
   EXPECT_LE(store_->stats().evictions, 1);  // The one that hangs.
 }
 
+// A known issue.
+TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
+  for (const bool hangs : {false, true}) {
+    store_.reset(), drives_.clear(), puts_ = 0;
+    Start(16 * kMiB, 64 * kMiB, /*drives=*/2);
+    cause_ = Arrival::kPut;
+    while (puts_ < 12) Put(3 * kMiB);
+    const storage::DiskTier& tier = store_->disk()->tier();
+    store_->Visit(VersionFor(*Saved().rbegin()), [&](const Replica& next_to_leave) {
+      if (hangs) stalled_ = drives_[&tier.Open(next_to_leave)->log == tier.logs()[0] ? 0 : 1];
+    });
+    Label();
+    cause_ = Arrival::kRepair;
+    for (int tries = 0; tries < 300; ++tries, Tick(4)) {
+      for (size_t i = 0; hangs && i < stalled_->pending.size(); ++i) {
+        if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
+      }
+      if (tries < 10) continue;  // Until the node has noticed.
+      store_->OfferForRepair(VersionFor(puts_), kSize);
+      if (store_->room().free >= kSize && puts_ < 112) Put();
+    }
+    EXPECT_EQ(puts_ < 112, hangs);
+  }
+}
+
 class StoreWithBadBlock : public StoreWithDisk {
  protected:
   StoreWithBadBlock() {
@@ -834,6 +881,9 @@ TEST_F(StoreWithDisk, AFullSegmentsSummaryThatFailsOnceIsWrittenAgain) {
   const uint64_t end = log.geometry().OffsetOf(1, log.geometry().segment_blocks);
   drives_[0]->unwritable = {end - 1, end};
   while (!log.resting()) Put();
+  now_ += 1min;
+  Label();
+  EXPECT_FALSE(log.resting());  // A repeat that fails costs no further rest.
   drives_[0]->unwritable = {};
   Label();
   const std::set<uint64_t> saved = Saved();
@@ -893,8 +943,23 @@ TEST_F(StoreWithDisk, OneSlowBlockDoesNotKeepItStalled) {
   const DiskRead read(OnDisk(0), {{0, kSize}});
   log.CountStill();
   log.GiveUpReads();
-  for (int i = 0; i < 5 && !drives_[0]->pending.empty(); ++i) drives_[0]->RunOne(0);
+  for (int i = 0; i < 50 && !drives_[0]->pending.empty(); ++i) drives_[0]->RunOne(0);
   EXPECT_TRUE(!log.stalled() && ReadFromDisk(1));
+}
+
+TEST_F(StoreWithDisk, NorDoesOneFastSegmentEndItsStall) {
+  Start(4 * kMiB, 32 * kMiB);
+  while (puts_ < 280) Put();
+  storage::DiskLog& log = OnDisk(0)->log;
+  drives_[0]->fails_read = [&](uint64_t offset) {
+    if (offset >= log.geometry().OffsetOf(1, 0)) now_ += 7s;
+    return false;
+  };
+  const DiskRead read(OnDisk(100), {{0, kSize}});
+  log.CountStill();
+  log.GiveUpReads();
+  for (int i = 0; i < 200 && !drives_[0]->pending.empty(); ++i) drives_[0]->RunOne(0);
+  EXPECT_TRUE(log.stalled());
 }
 
 // A known issue.
