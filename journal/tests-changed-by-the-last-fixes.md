@@ -19,4 +19,5 @@ Nor is an old one that has expired.
 
 **The status page without a secret: less is promised.** `217af9ec` said that visitors see "nothing of any one object". That now holds only with a secret. Without one they see "the objects and namespaces that they could see as clients".
 The page did not change: `operations.md` already said that it shows the hot objects, less their keys. But [the contradiction](bugs/documents-contradict-each-other.md) was settled by weakening the stronger sentence, which is no fix.
+The old sentence has since been put back, with [a known issue](bugs/status-page-shows-hot-objects.md).
 [An earlier check](tests-changed-by-the-later-fixes.md) said so too. Either the page should leave those objects out, or the old sentence should return, with a known issue and an expected failure.

@@ -13,7 +13,6 @@
 | A lease is 11 s | 10 s | A wait of 11 s is a lease and its margin |
 | A meta server needs 10 KB for an object | 1 KB, for small ones | Both are given together |
 | No ordinary put waits for etcd | A slow ledger slows puts | It says which puts wait |
-| The status page shows nothing of any one object | Without a secret it shows the hot ones, less their keys | It shows what the visitor could see as a client, and with a secret no object |
 | One replica of a save stays on its writer's host | Not if that node would fill sooner | The first links to the second |
 
 ## Pairs that agree
@@ -28,6 +27,7 @@
 | --- | --- |
 | No call outlasts its deadline | It may by 50 ms, and waits for copies however late |
 | Faults never give a wrong answer, a restore is safe, and recovery needs no operator | The known issues, and `forget` |
+| The status page shows nothing of any one object | Without a secret it [shows the hot ones](status-page-shows-hot-objects.md), less their keys |
 | A client that is given two pools stays with its own | It fails if a server that it was given, and had never heard, turns out to be another pool's |
 
-In the first two the product falls short of the stronger statement, and the known issues have the tests. In the third the stronger one would bring back a wrong answer: the pool that answered first may be the wrong one.
+In the first three the product falls short of the stronger statement, and the known issues have the tests. In the last the stronger one would bring back a wrong answer: the pool that answered first may be the wrong one.
