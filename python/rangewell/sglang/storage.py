@@ -30,6 +30,7 @@ from rangewell.sglang.deadlines import LoadDeadlines
 from rangewell.sglang.events import Events
 from rangewell.sglang.identity import model_of
 from rangewell.sglang.metrics import Metrics
+from rangewell.sglang.saves import watched_saves
 from rangewell.sglang.tails import Tails
 from rangewell.sglang.watch import watched_weights
 
@@ -69,6 +70,7 @@ class RangewellStorage(HiCacheStorage):
         if runtime_context.get_memory().hicache_storage_backend is None:
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
+        self._saves = watched_saves()
         # State from a prefill engine or an external cache may be of other weights, and SGLang does not tell
         # which pages hold that, or were computed on top of it.
         self._knows_origins = not (
@@ -83,7 +85,8 @@ class RangewellStorage(HiCacheStorage):
 
     def register_mem_pool_host(self, mem_pool_host: HostKVCache) -> None:
         super().register_mem_pool_host(mem_pool_host)
-        self._memory = kv.PagedMemory(host.pieces_of(mem_pool_host))
+        self._pieces = host.pieces_of(mem_pool_host)
+        self._memory = kv.PagedMemory(self._pieces)
         model = model_of(self._settings.model_id, self._settings.ignore_settings, self._weights)
         self._layout = host.layout_of(mem_pool_host, self._config, model, PoolName.KV)
         token_bytes = self._layout.block_bytes // self._layout.block_tokens
@@ -100,7 +103,9 @@ class RangewellStorage(HiCacheStorage):
     def register_mem_host_pool_v2(self, host_pool: HostKVCache, host_pool_name: str) -> None:
         if host_pool_name in (PoolName.SWA, PoolName.MAMBA):
             layout = host.layout_of(host_pool, self._config, self._layout.model, host_pool_name)
-            self._tails[host_pool_name] = Tails(layout, host.pieces_of(host_pool), host_pool.page_size)
+            self._tails[host_pool_name] = Tails(
+                layout, host.pieces_of(host_pool), host_pool.page_size, self._saves
+            )
         elif host_pool_name != PoolName.KV:
             raise host.refuse(f"this model's '{host_pool_name}' state")
 
@@ -146,7 +151,7 @@ class RangewellStorage(HiCacheStorage):
 
         def load(chains: Chains, deadline: float) -> int:
             match, first = self._find(chains, keys, extra_info, deadline)
-            state = self._state(host_indices, first)
+            state = self._memory.pages([0] * first + self._rows(host_indices))
             good = chains.cache.load(match, state, start=first * size, timeout=seconds_until(deadline))
             self._tell_routers(match.prompt, keys, extra_info)
             return good // size - first
@@ -175,7 +180,9 @@ class RangewellStorage(HiCacheStorage):
 
         def save(chains: Chains, deadline: float) -> int:
             match, first = self._find(chains, keys, extra_info, deadline)
-            state = self._state(host_indices, first)
+            pieces, rows = self._saves.to_send(self._pieces, self._rows(host_indices)[match.blocks - first :])
+            memory = self._memory if pieces is self._pieces else kv.PagedMemory(pieces)
+            state = memory.pages([0] * match.blocks + rows)
             tokens = chains.cache.save(match.prompt, state, match=match, timeout=seconds_until(deadline))
             chains.remember(match.prompt.ids[match.blocks :])
             _log.info("Rangewell saved %d new tokens of %d", tokens, len(keys) * size)
@@ -248,11 +255,10 @@ class RangewellStorage(HiCacheStorage):
         if not pages or not self._knows_origins or not self._weights.trusted:
             return [True] * pages  # SGLang would log each failure, and never counts on a page's staying.
         began, new, done = time.monotonic(), 0, False
-        with (
-            self._warnings.guard("Rangewell did not save a prefix"),
-            self._link.asking("saves", began + self._settings.save_timeout) as (chains, deadline),
-        ):
-            new, done = save(chains, deadline), True
+        with self._warnings.guard("Rangewell did not save a prefix"):
+            self._saves.check()
+            with self._link.asking("saves", began + self._settings.save_timeout) as (chains, deadline):
+                new, done = save(chains, deadline), True
         self._metrics.record_save(new, new * layout.block_bytes, time.monotonic() - began, not done)
         return [done] * pages
 
@@ -264,10 +270,10 @@ class RangewellStorage(HiCacheStorage):
         self._metrics.record(lookups=self._link.take_lookups())
         return match, len(match.prompt.ids) - len(keys)
 
-    def _state(self, host_indices: torch.Tensor, first: int) -> kv.State:
-        """SGLang gives a slot for each token. The blocks before `first` are neither read nor written."""
+    def _rows(self, host_indices: torch.Tensor) -> list[int]:
+        """SGLang gives a slot for each token. A prompt's earlier blocks are neither read nor written."""
         size = self._layout.block_tokens
-        return self._memory.pages([0] * first + (host_indices[::size] // size).tolist())
+        return list((host_indices[::size] // size).tolist())
 
 
 def _details(extra_info: Extra) -> dict[str, Any]:

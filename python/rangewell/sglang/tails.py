@@ -12,6 +12,7 @@ import rangewell
 from rangewell import kv
 from rangewell.kv.link import seconds_until
 from rangewell.sglang.chains import ids_of
+from rangewell.sglang.saves import Saves
 
 # A match tries this many ends, from the last one back, and then this many times more in each round trip.
 _FIRST_ENDS = 8
@@ -21,11 +22,14 @@ _GROWTH = 8
 class Tails:
     """One of SGLang's pools. Thread-safe, and trouble in Rangewell's pool raises rangewell.Error."""
 
-    def __init__(self, layout: kv.Layout, tensors: Sequence[torch.Tensor], page_slots: int) -> None:
+    def __init__(
+        self, layout: kv.Layout, tensors: Sequence[torch.Tensor], page_slots: int, saves: Saves
+    ) -> None:
         """Each tensor has a row for each page. SGLang names a page by `page_slots` slots."""
         self.layout = layout
         self._tensors = tensors
         self._page_slots = page_slots
+        self._saves = saves
 
     def ends(self, pool: rangewell.Pool, pages: Sequence[str], needed: int, deadline: float) -> set[int]:
         """The longest counts of `pages` whose last `needed` the pool holds."""
@@ -47,12 +51,14 @@ class Tails:
 
     def load(self, pool: rangewell.Pool, pages: Sequence[str], slots: torch.Tensor, deadline: float) -> None:
         whole = [(0, self.layout.block_bytes)]
-        reads = [rangewell.ObjectRead(key, whole, rows) for key, rows in self._objects(pages, slots)]
+        objects = self._objects(pages, self._tensors, self._rows(slots))
+        reads = [rangewell.ObjectRead(key, whole, rows) for key, rows in objects]
         pool.read_many(reads, accept_expired=True, fail_fast=True, timeout=seconds_until(deadline))
 
     def save(self, pool: rangewell.Pool, pages: Sequence[str], slots: torch.Tensor, deadline: float) -> int:
         """Returns how many pages were new."""
-        outcomes = pool.put_many(self._objects(pages, slots), seconds_until(deadline))
+        objects = self._objects(pages, *self._saves.to_send(self._tensors, self._rows(slots)))
+        outcomes = pool.put_many(objects, seconds_until(deadline))
         for outcome in outcomes:
             if isinstance(outcome, Exception):
                 raise outcome
@@ -64,7 +70,11 @@ class Tails:
     def _keys(self, pages: Sequence[str]) -> list[str]:
         return [self.layout.key(page) for page in ids_of(pages)]
 
-    def _objects(self, pages: Sequence[str], slots: torch.Tensor) -> list[tuple[str, list[torch.Tensor]]]:
-        rows = (slots[:: self._page_slots] // self._page_slots).tolist()
-        buffers = ([tensor[row] for tensor in self._tensors] for row in rows)
+    def _rows(self, slots: torch.Tensor) -> list[int]:
+        return list((slots[:: self._page_slots] // self._page_slots).tolist())
+
+    def _objects(
+        self, pages: Sequence[str], tensors: Sequence[torch.Tensor], rows: list[int]
+    ) -> list[tuple[str, list[torch.Tensor]]]:
+        buffers = ([tensor[row] for tensor in tensors] for row in rows)
         return list(zip(self._keys(pages), buffers, strict=True))

@@ -40,6 +40,7 @@ class SglangServer(Server):
             command += ["--hicache-storage-backend=dynamic"]
             command += ["--hicache-storage-backend-extra-config", json.dumps(_BACKEND | settings)]
         self._hold = folder / "hold"
+        self._hold_saves = folder / "hold-saves"
         environment = {
             "PYTHONPATH": os.pathsep.join(
                 map(str, with_plugins(folder, "sglang.srt.plugins", "sglang_host"))
@@ -47,6 +48,7 @@ class SglangServer(Server):
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request compiles for half a minute.
             "TRITON_INTERPRET": "1",
             "HOLD_LOADS": str(self._hold),
+            "HOLD_SAVES": str(self._hold_saves),
         }
         http = httpx.Client(base_url=f"http://{address}", timeout=PATIENCE, trust_env=False)
         http.headers["Authorization"] = f"Bearer {_ADMIN_KEY}"
@@ -65,6 +67,9 @@ class SglangServer(Server):
 
     def loads_held(self) -> contextlib.AbstractContextManager[None]:
         return existing(self._hold)
+
+    def saves_held(self) -> contextlib.AbstractContextManager[None]:
+        return existing(self._hold_saves)
 
     def empty_own_cache(self) -> None:
         """SGLang refuses while a load or save is under way, and ends itself if a page has leaked."""

@@ -10,6 +10,7 @@ import os
 import sys
 import time
 import types
+from collections.abc import Callable
 
 import torch
 import triton.language as tl
@@ -17,6 +18,7 @@ from sglang.kernels.ops.attention.fla import chunk_delta_h, op
 from sglang.srt.arg_groups import mamba_hook
 from sglang.srt.layers.attention.torch_native_backend import IdSpaceKind, TorchNativeAttnBackend
 from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.pool_host import HostKVCache
 from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
@@ -44,15 +46,20 @@ def patch() -> None:
     MambaPoolHost._copy_tensor_pf_lf = staticmethod(_load_recurrent)
     MambaPoolHost._copy_tensor_all_layers_lf_pf = staticmethod(_back_up_recurrent)
 
-    # The tests break the pool between a match and its load. Loads wait for as long as this file exists.
-    transfer = HiCacheController._page_transfer
+    # The tests break the pool between a match and its load, and let saves queue up.
+    HiCacheController._page_transfer = _held_by("HOLD_LOADS", HiCacheController._page_transfer)
+    HybridCacheController._page_backup = _held_by("HOLD_SAVES", HybridCacheController._page_backup)
 
-    def transfer_when_allowed(*arguments):
-        while os.path.exists(os.environ["HOLD_LOADS"]):
+
+def _held_by(variable: str, transfer: Callable[..., object]) -> Callable[..., object]:
+    """Transfers wait for as long as the file exists that this variable names."""
+
+    def transfer_when_allowed(*arguments: object) -> object:
+        while os.path.exists(os.environ[variable]):
             time.sleep(0.01)
         return transfer(*arguments)
 
-    HiCacheController._page_transfer = transfer_when_allowed
+    return transfer_when_allowed
 
 
 def _with_window_slots(forward):

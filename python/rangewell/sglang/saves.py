@@ -1,0 +1,88 @@
+"""Takes host memory back from the saves when SGLang cannot do without it.
+
+SGLang locks a save's pages in host memory while it waits in a queue that has no bound. Under `write_back`,
+evicting from the device needs room there, or else drops a subtree of which no page may be locked. If neither
+works, the scheduler ends itself. So all saves that are under way are then given up, and their pages unlocked.
+A put cannot be called back, so under that policy it sends a copy.
+"""
+
+import contextlib
+import functools
+import threading
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import torch
+from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
+
+import rangewell
+
+
+class Saves:
+    """`give_up` is for the scheduler's thread. The rest is for the one thread on which SGLang saves."""
+
+    def __init__(self) -> None:
+        self._in_place = threading.Lock()
+        self._copies = False
+        self._current = 0  # SGLang's ids, which only grow.
+        self._last_given_up = -1
+
+    def give_up(self, cache: UnifiedRadixCache) -> bool:
+        """Whether that unlocked anything. All ranks agree, however far their own saves have come."""
+        locking = [each for each in cache.ongoing_backup if each > self._last_given_up]
+        if not locking:
+            return False
+        with self._in_place:  # Waits only for a save that began before the policy was changed to write_back.
+            self._last_given_up = max(locking)
+        root = cache.root_node_handle()
+        for each in locking:
+            cache.dec_host_lock_ref(*cache.ongoing_backup[each])
+            # SGLang still awaits the save's end, and then unlocks what is listed. The root has no pages.
+            cache.ongoing_backup[each] = root, cache.inc_host_lock_ref(root).to_dec_params()
+        return True
+
+    @contextlib.contextmanager
+    def running(self, operation: int, policy: str) -> Iterator[None]:
+        self._current, self._copies = operation, policy == "write_back"
+        with contextlib.nullcontext() if self._copies else self._in_place:
+            yield
+
+    def check(self) -> None:
+        """Raises if the running save's pages may no longer be its own."""
+        if self._current <= self._last_given_up:
+            raise rangewell.Busy("SGLang needed the host memory that its waiting saves held")
+
+    def to_send(
+        self, tensors: Sequence[torch.Tensor], rows: list[int]
+    ) -> tuple[Sequence[torch.Tensor], list[int]]:
+        """Tensors and rows with the same bytes, which stay as they are until the running save ends."""
+        if self._copies and rows:
+            tensors = [tensor.index_select(0, torch.tensor(rows, device="cpu")) for tensor in tensors]
+            rows = list(range(len(rows)))
+        self.check()  # After the copy, which is good only if the pages were locked throughout.
+        return tensors, rows
+
+
+@functools.cache
+def watched_saves() -> Saves:
+    """The saves of this process, which are watched from the first call on."""
+    saves = Saves()
+    save, copy_to_host = (
+        HiCacheController._page_backup_or_log,
+        UnifiedRadixCache._execute_and_commit_kv_backup,
+    )
+
+    def watch_and_save(controller: HiCacheController, operation: Any) -> None:
+        with saves.running(operation.id, controller.write_policy):
+            save(controller, operation)
+
+    def make_room_and_copy(cache: UnifiedRadixCache, action: Any, write_back: bool = False) -> Any:
+        while True:
+            tokens = copy_to_host(cache, action, write_back)
+            if tokens is not None or not (write_back and cache.is_write_back and saves.give_up(cache)):
+                return tokens
+
+    HiCacheController._page_backup_or_log = watch_and_save
+    UnifiedRadixCache._execute_and_commit_kv_backup = make_room_and_copy
+    return saves
