@@ -4,6 +4,8 @@ SGLang locks a save's pages in host memory while it waits in a queue that has no
 evicting from the device needs room there, or else drops a subtree of which no page may be locked. If neither
 works, the scheduler ends itself. So all saves that are under way are then given up, and their pages unlocked.
 A put cannot be called back, so under that policy it sends a copy.
+
+A match or a load also locks the pages before its own. Those are given up next, and their prompts computed.
 """
 
 import contextlib
@@ -64,6 +66,16 @@ class Saves:
         return tensors, rows
 
 
+def _give_up_loads(cache: UnifiedRadixCache) -> bool:
+    """Whether there were any. As after an abort, SGLang frees a load's own pages when it returns."""
+    if cache.linker is not None:  # It would also forget what it has lent to those requests.
+        return False
+    locking = [each for each, load in cache.ongoing_prefetch.items() if load.anchor_lock_params is not None]
+    for request in locking:
+        cache._abandon_attempt(request)
+    return bool(locking)
+
+
 @functools.cache
 def watched_saves() -> Saves:
     """The saves of this process, which are watched from the first call on."""
@@ -80,8 +92,10 @@ def watched_saves() -> Saves:
     def make_room_and_copy(cache: UnifiedRadixCache, action: Any, write_back: bool = False) -> Any:
         while True:
             tokens = copy_to_host(cache, action, write_back)
-            if tokens is not None or not (write_back and cache.is_write_back and saves.give_up(cache)):
+            if tokens is not None or not (write_back and cache.is_write_back):
                 return tokens
+            if not saves.give_up(cache) and not _give_up_loads(cache):
+                return None
 
     HiCacheController._page_backup_or_log = watch_and_save
     UnifiedRadixCache._execute_and_commit_kv_backup = make_room_and_copy

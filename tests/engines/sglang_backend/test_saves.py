@@ -1,8 +1,8 @@
-"""Under `write_back`, saves that wait must give SGLang its host memory back, and then save none of it."""
+"""Under `write_back`, saves and loads that wait must give SGLang its host memory back."""
 
 import contextlib
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -11,8 +11,8 @@ import torch
 import rangewell
 from engines.harness.pool_site import SETTINGS
 from engines.harness.server import running
-from engines.harness.sglang_server import SglangServer
-from engines.harness.support import random_tokens, some_weights
+from engines.harness.sglang_server import Generation, SglangServer
+from engines.harness.support import in_one_process, random_tokens, some_weights
 from engines.sglang_backend.test_identity import published
 from local_pool import PATIENCE, LocalPool
 from rangewell import kv
@@ -20,35 +20,77 @@ from rangewell.sglang import host, storage
 from rangewell.sglang.saves import Saves
 
 
-@pytest.mark.timeout(900)
-def test_an_engine_whose_saves_are_stuck_goes_on_answering(
-    llama: Path, cluster: LocalPool, tmp_path: Path
-) -> None:
-    settings = {"pool": cluster.address, "prefetch_threshold": 16, **SETTINGS}
+@pytest.fixture(scope="module", params=[in_one_process("sglang", "write_back")])
+def site(llama: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[LocalPool, SglangServer]]:
+    folder = tmp_path_factory.mktemp("sglang")
+    cluster = LocalPool(folder / "pool", nodes=3, metas=1, replicas=2)
+    settings = {"pool": cluster.address, **SETTINGS}
     options = ["--hicache-write-policy=write_back", "--max-total-tokens=1024", "--hicache-ratio=2"]
-    server = SglangServer(llama, tmp_path / "engine", settings, *options)
+    try:
+        with running(SglangServer(llama, folder / "engine", settings, *options)) as (engine,):
+            yield cluster, engine
+    finally:
+        cluster.stop()
 
-    def ask_about(*documents: str) -> tuple[list[list[int]], int]:
+
+def ask(server: SglangServer, document: str, question: int) -> Generation:
+    prompt = random_tokens(document, 640) + random_tokens(f"{document} {question}", 34)
+    return server.submit(prompt, sampling_params={"temperature": 0, "max_new_tokens": 4})
+
+
+@pytest.mark.timeout(900)
+def test_an_engine_whose_saves_are_stuck_goes_on_answering(site: tuple[LocalPool, SglangServer]) -> None:
+    _, server = site
+
+    def ask_all() -> tuple[list[list[int]], int]:
         """The answers, and the tokens loaded. A document fits in no gap that its questions have left."""
         answers, loaded = [], 0
-        for name in documents:
+        for document in "abcde":
             for question in range(3):
-                prompt = random_tokens(name, 640) + random_tokens(f"{name} {question}", 34)
-                generation = server.submit(prompt, sampling_params={"temperature": 0, "max_new_tokens": 4})
+                generation = ask(server, document, question)
                 answers.append(generation.tokens)
                 loaded += generation.loaded
         return answers, loaded
 
-    with running(server):
-        with server.saves_held():
-            expected, _ = ask_about(*"abcde")
-        server.empty_own_cache()
-        assert server.metric("rangewell_failed_saves_total") > 0
-        assert ask_about(*"abcde")[0] == expected
-        server.empty_own_cache()
-        answers, loaded = ask_about(*"abcde")
-        assert answers == expected and loaded >= 640
-        server.empty_own_cache()
+    with server.saves_held():
+        expected, _ = ask_all()
+    server.empty_own_cache()
+    assert server.metric("rangewell_failed_saves_total") > 0
+    assert ask_all()[0] == expected
+    server.empty_own_cache()
+    answers, loaded = ask_all()
+    assert answers == expected and loaded >= 640
+    server.empty_own_cache()
+
+
+@pytest.mark.timeout(900)
+def test_an_engine_whose_matches_are_stuck_goes_on_answering(site: tuple[LocalPool, SglangServer]) -> None:
+    cluster, server = site
+
+    def answers(*prompts: list[int]) -> list[list[int]]:
+        brief = {"temperature": 0, "max_new_tokens": 2}
+        response = server.post("/generate", input_ids=prompts, sampling_params=brief)
+        return [each["output_ids"] for each in response.json()]
+
+    # The host fills with three documents. The fourth stays on the device, but its first question does not.
+    held = [random_tokens(document, 640) for document in "wxy"]
+    for prompt in held:
+        answers(prompt)
+    for question in range(14):
+        assert ask(server, "z", question).tokens
+    held.append(random_tokens("z", 640) + random_tokens("z 0", 34))
+    # These lock all of that while they wait for their matches. The short ones have none, and need the device.
+    prompts = [each + random_tokens("more", 280) for each in held]
+    prompts += [random_tokens(f"short {each}", 240) for each in range(4)]
+    cluster.pause("meta:0")
+    try:
+        in_trouble = answers(*prompts)
+    finally:
+        cluster.resume("meta:0")
+    server.empty_own_cache()
+    assert answers(*prompts) == in_trouble
+    server.empty_own_cache()
+    server.wait_until_using_the_pool()
 
 
 @pytest.mark.parametrize("kind", ["kv", "swa"])
