@@ -62,18 +62,15 @@ struct NodeInfo {
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
-  uint64_t spare_bytes = 0;     // As of its last response.
-  int repairs = 0;              // Ordered and not finished,
-  uint64_t repair_bytes = 0;    // and their sizes.
-  int repairs_failed = 0;       // In a row.
-  Time doubted_at = kLongAgo;   // It last showed then that it fails its repairs, or is slow with them.
-  Time given_up_at = kLongAgo;  // By a put, for its silence.
+  uint64_t spare_bytes = 0;    // As of its last response.
+  int repairs = 0;             // Ordered and not finished,
+  uint64_t repair_bytes = 0;   // and their sizes.
+  int repairs_failed = 0;      // In a row.
+  Time doubted_at = kLongAgo;  // It last showed then that it fails its repairs, or is slow with them.
   std::map<uint64_t, OnResponse> orders;
   PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
-  // A put has given it up, and it has not been heard since.
-  bool stalled() const { return up() && channel->last_heard() < given_up_at; }
   bool loses_large_packets() const { return inventories_broken > 2; }
   bool answering() const { return reach == kReached && checks_missed == 0; }
   // Nobody can read its replicas, so they are made good as if it had failed. It keeps them all the same.

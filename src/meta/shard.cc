@@ -83,11 +83,8 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
                   entry == nullptr ? "it was never stored, or has been removed or evicted"
                                    : "every node that held it has failed or evicted it");
   }
-  if (entry != nullptr && entry->phase == Entry::kRetiring) {
-    // It is about to be a miss, unless a silent node's lease must run out first.
-    return Refuse(placement, catalog_.UnheardOf(entry).leased ? wire::UNAVAILABLE : wire::RETRY,
-                  "it is being removed");
-  }
+  if (entry != nullptr && entry->phase == Entry::kRetiring)
+    return Refuse(placement, wire::UNAVAILABLE, "it is being removed");
   if (services_.loop.Now() < catalog_.taken_over() + kHeartbeatInterval || !HeardFromAllNodes() ||
       services_.roster.young() || tenure_.views().place_of_unnamed() == Views::kMember) {
     return Refuse(placement, wire::RETRY, "nodes that may hold it have not yet reported to its new owner");

@@ -250,13 +250,9 @@ void Puts::Prepare(Entry& entry, const PutPtr& put) {
   *order.mutable_order() = Catalog::OrderFor(wire::Order::PREPARE, entry);
   for (NodeId node : put->holders) {
     catalog_.Set(entry, node, Copy::kOrdered);
-    put->awaited.push_back(node);
     services_.roster.Send(services_.roster[node], order,
-                          lifetime_.Guard([put, node, count](wire::Response* response) {
-                            if (put->Heard(node)) count(Confirms(response));
-                          }));
+                          lifetime_.Guard([count](wire::Response* response) { count(Confirms(response)); }));
   }
-  Watch(put);
   services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([count] { count(true); }));
 }
 
@@ -317,15 +313,10 @@ void Puts::CommitAll(const PutPtr& put) {
       count(false);
       continue;
     }
-    auto answered = [this, put, node, count](wire::Response* response) {
-      Entry* asked = catalog_.Find(put->key, put->serial);
-      // The order's replica set may name a node that has been replaced.
-      if (asked != nullptr && put->given_up) asked->holders_out_of_date = true;
-      const bool committed = NoteCommit(asked, node, response);
-      if (put->Heard(node)) count(committed);
-    };
-    put->awaited.push_back(node);
-    services_.roster.Send(services_.roster[node], order, lifetime_.Guard(std::move(answered)));
+    services_.roster.Send(services_.roster[node], order,
+                          lifetime_.Guard([this, put, node, count](wire::Response* response) {
+                            count(NoteCommit(catalog_.Find(put->key, put->serial), node, response));
+                          }));
   }
 }
 
@@ -335,10 +326,8 @@ void Puts::ConfirmAll(const PutPtr& put) {
   if (entry == nullptr || AttachmentsOf(put->holders) != put->attachments) return GoLive(put, false);
   const auto count = WhenAll(put->holders.size(), [this, put](bool present) { GoLive(put, present); });
   for (NodeId node : put->holders) {
-    put->awaited.push_back(node);
-    catalog_.Order(node, wire::Order::CONFIRM, *entry, [put, node, count](Entry*, wire::Response* response) {
-      if (put->Heard(node)) count(Confirms(response));
-    });
+    catalog_.Order(node, wire::Order::CONFIRM, *entry,
+                   [count](Entry*, wire::Response* response) { count(Confirms(response)); });
   }
 }
 

@@ -50,15 +50,6 @@ class Puts {
     uint64_t ttl_ms;
     std::string writer_host;
     Respond respond;
-    NodeIds awaited = {};  // Those that have yet to answer an order.
-    std::unique_ptr<io::Timer> watch = nullptr;
-    bool given_up = false;  // It has been answered without them.
-
-    // Says whether the answer still matters.
-    bool Heard(NodeId node) {
-      awaited.erase(std::ranges::find(awaited, node));
-      return !given_up;
-    }
   };
   using PutPtr = std::shared_ptr<Put>;
 
@@ -101,10 +92,6 @@ class Puts {
   bool NoteCommit(Entry* entry, NodeId node, const wire::Response* response);
   void GoLive(const PutPtr& put, bool committed);
   void Abort(const Put& put);
-
-  // See puts_stalled.cc.
-  void Watch(const PutPtr& put, int silent_looks = 0);
-  bool HasStandIns(const Put& put, const Entry& entry) const;
 
   // See puts_in_doubt.cc.
   wire::Message PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host);

@@ -6,12 +6,12 @@
 
 namespace rangewell::meta {
 
-// The nodes that are up and not stalled, and have a replica or are making one.
+// The nodes that are up, and have a replica or are making one.
 std::vector<NodeInfo*> Puts::Present(const Entry& entry) const {
   std::vector<NodeInfo*> present;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    if (copy.expected() && node.up() && !node.stalled()) present.push_back(&node);
+    if (copy.expected() && node.up()) present.push_back(&node);
   }
   return present;
 }
@@ -25,8 +25,7 @@ bool Puts::HasPartIn(const Entry& entry, NodeId node) {
 // So the holders are asked again, and the writer comes back for the answer. What is shed or evicted after
 // that is not missed, just as after any other put.
 bool Puts::IsComplete(Entry& entry) {
-  std::vector<NodeInfo*> holders = catalog_.Holders(entry);
-  if (!entry.seen_together) std::erase_if(holders, std::mem_fn(&NodeInfo::stalled));
+  const std::vector<NodeInfo*> holders = catalog_.Holders(entry);
   if (holders.empty() || !holders.front()->up()) return false;
   const size_t domains = CountDomains(holders);
   if (entry.seen_together || entry.origin.replicas == 1) return domains >= entry.wanted();
@@ -104,11 +103,6 @@ wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const s
   if (reporting || CountDomains(Present(entry)) >= entry.origin.replicas)
     return wire::ResponseMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed");
   wire::Message targets = Choose(place, entry.origin.replicas, writer_host, &entry);
-  const auto stalled = [&](const Copy& copy) {
-    return copy.expected() && services_.roster[copy.node].stalled();
-  };
-  if (targets.response().answer() != wire::OK && std::ranges::any_of(entry.copies, stalled))
-    return wire::ResponseMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed");
   wire::SetVersion(targets.mutable_response()->mutable_version(), entry.version);
   return targets;
 }
