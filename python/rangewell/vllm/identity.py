@@ -98,6 +98,12 @@ def note_files(config: VllmConfig, weights: Weights) -> None:
 
 def model_of(config: VllmConfig, settings: Settings, weights: Weights) -> str:
     """A digest of the weights, vLLM's release, its configuration and its environment variables."""
+    if loading.experts_are_unseen(config) and not settings.model_id:
+        raise ValueError(
+            "Rangewell does not see the experts of other data-parallel ranks, because of the load format or "
+            '--enable-ep-weight-filter. Set "model_id" to a name for exactly these weights, and never use '
+            "that name for others"
+        )
     everything = {
         **_settings_in(config),
         "release": vllm.__version__,

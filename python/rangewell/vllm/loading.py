@@ -52,3 +52,16 @@ def of_all_ranks(own: str) -> list[str]:
         ranks = range(group.world_size)
         names = [name for rank in ranks for name in group.broadcast_object_list([names], rank)[0]]
     return names
+
+
+def experts_are_unseen(config: VllmConfig) -> bool:
+    """Whether the state depends on experts that only other data-parallel ranks have read.
+
+    Those can't be asked: they are engines of their own, and one that is added later would ask alone.
+    """
+    parallel = config.parallel_config
+    filtered = (
+        parallel.enable_expert_parallel and parallel.enable_ep_weight_filter and not parallel.enable_eplb
+    )
+    in_part = filtered or config.load_config.load_format not in WHOLE_LOADERS
+    return parallel.data_parallel_size > 1 and config.model_config.is_moe and in_part

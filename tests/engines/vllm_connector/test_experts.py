@@ -1,0 +1,39 @@
+"""A data-parallel rank's state depends on the other ranks' experts, which it may never read."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from engines.harness.support import some_weights
+from engines.vllm_connector.test_identity import config_of
+from rangewell.vllm.identity import model_of
+from rangewell.vllm.settings import Settings
+
+SPREAD = {"data_parallel_size": 2, "enable_expert_parallel": True}
+FILTERED = SPREAD | {"enable_ep_weight_filter": True}
+
+
+@pytest.mark.parametrize("options", [FILTERED, {"data_parallel_size": 2, "load_format": "sharded_state"}])
+def test_a_rank_that_reads_only_its_own_experts_needs_a_model_id(
+    model: Callable[[str], Path], options: dict[str, Any]
+) -> None:
+    config = config_of(model("qwen3-next"), **options)
+    with pytest.raises(ValueError, match=r'experts.*Set "model_id"'):
+        model_of(config, Settings(), some_weights())
+    assert len({model_of(config, Settings(model_id=name), some_weights()) for name in "aab"}) == 2
+
+
+@pytest.mark.parametrize(
+    ("kind", "options"),
+    [
+        ("qwen3-next", SPREAD),
+        ("qwen3-next", FILTERED | {"data_parallel_size": 1, "tensor_parallel_size": 2}),
+        ("seeded", {"data_parallel_size": 2, "load_format": "sharded_state"}),
+    ],
+)
+def test_one_whose_group_reads_them_all_does_not(
+    model: Callable[[str], Path], kind: str, options: dict[str, Any]
+) -> None:
+    assert model_of(config_of(model(kind), **options), Settings(), some_weights())
