@@ -456,7 +456,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
 - [stranded-reads-refuse-others.md](bugs/stranded-reads-refuse-others.md): Reads that waited for one failed node got a client's other reads refused
-- [stranger-ends-a-pool.md](bugs/stranger-ends-a-pool.md): One node of another pool can end a healthy pool
+- [stranger-ends-a-pool.md](bugs/stranger-ends-a-pool.md): One node of another pool could end a healthy pool
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
 - [stray-replica-after-the-faults.md](bugs/stray-replica-after-the-faults.md): A node holds a stray replica long after the last fault
@@ -560,6 +560,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [copies-counted-against-a-quota.md](bugs/copies-counted-against-a-quota.md): A drain destroyed what a namespace with a quota had on disk
 - [outgoing-replicas-not-counted.md](bugs/outgoing-replicas-not-counted.md): A restart evicted from a namespace within its quota, and another stayed at four times its own
 - [drain-filled-the-disk-records.md](bugs/drain-filled-the-disk-records.md): A drain evicted thousands from a drive that was five sixths empty
+- [experts-of-other-ranks.md](bugs/experts-of-other-ranks.md): Other data-parallel ranks' experts were no part of the weights' name
+- [restarted-hung-node-kept-out.md](bugs/restarted-hung-node-kept-out.md): A hung node that was restarted was kept out for 7 s
+- [three-blocks-for-just-over-one.md](bugs/three-blocks-for-just-over-one.md): The room for copies ignored that 4,097 bytes take three blocks
+- [replace-returns-early.md](bugs/replace-returns-early.md): `init --replace` returns while old objects are still read
 - [drain-overwrote-a-full-drive.md](bugs/drain-overwrote-a-full-drive.md): A drain overwrote a full drive beside an empty one
 - [buffers-taken-for-records.md](bugs/buffers-taken-for-records.md): A node with a disk kept the memory that it had set aside for tiny objects
 - [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room

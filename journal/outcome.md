@@ -69,7 +69,7 @@ The last column has what is left, with its own verdict and the test that shows i
 | --- | --- | --- | --- |
 | 3.1 | [A wrong date and a restore undo changes](bugs/wrong-date-undoes-changes.md) | Fixed in part | After 272 takeovers: `AForkIsStillMissedOnceTheHistoryHasOverflowed` |
 | 3.2 | [A noticed wipe undoes removes](bugs/noticed-wipe-undoes-removes.md) | Fixed in part | [Impossible](doubt.md#what-is-left) without holding sound objects: `AWipeStillUndoesARemoveThatOnlyANewcomerWitnessed`. The fix can need an operator: `AHolderServesNewObjectsAndAnOperatorCanHaveItServeTheOld` |
-| 3.3 | So do [three mishaps](bugs/sync-forgotten-by-a-restore.md), or [two copies of a ledger](bugs/split-by-a-moved-ledger.md) | Fixed in part | The mishaps are fixed. Two copies, or a restore with no witness left, are [impossible](doubt.md#what-is-left): `ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger`, `ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone`. Not reached, no test: [a wrong ledger in a partition](bugs/a-wrong-ledger-took-the-pool.md), [a client that first hears the wrong pool](bugs/client-joined-the-wrong-pool.md), and retesting [a stranger that ends a pool](bugs/stranger-ends-a-pool.md) |
+| 3.3 | So do [three mishaps](bugs/sync-forgotten-by-a-restore.md), or [two copies of a ledger](bugs/split-by-a-moved-ledger.md) | Fixed in part | The mishaps are fixed. Two copies, or a restore with no witness left, are [impossible](doubt.md#what-is-left): `ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger`, `ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone`. Reproduced, with no fix tried: [a wrong ledger in a partition](bugs/a-wrong-ledger-took-the-pool.md), and [a client](bugs/client-joined-the-wrong-pool.md) or [a node](bugs/two-pools-in-one-list.md) that first hears the wrong pool. Each entry names its test. [A stranger that ends a pool](bugs/stranger-ends-a-pool.md) no longer does |
 | 3.4 | [A late ledger empties every disk](bugs/late-ledger-emptied-disks.md) | Fixed | Going back to it can now [undo changes](stand-ins.md#what-is-left): `ADiskWhoseNodeDidNotRunMeanwhileStillUndoesAChange` |
 | 3.5 | [An empty ledger costs kept memory](bugs/empty-ledger-took-kept-memory.md) | Fixed | |
 | 3.6 | [An empty pool shuts the survivor out](bugs/empty-nodes-outvoted-a-survivor.md) | Fixed in part | `AHolderThatComesAfterANewPoolHasServedKeepsItsObjectsButStillStaysOut` |
@@ -160,10 +160,10 @@ A seed means its run only at `217af9ec`. So *fixed* means that its cause was fou
 
 | Section | Verdict | Leads |
 | --- | --- | --- |
-| 1 | Fixed | [LMCache's identity](bugs/lmcache-kernels-unnamed.md); [a front end's hashes](bugs/front-ends-hashes.md); [a node from a disk counts as known](bugs/member-from-disk-taken-for-known.md); [a commit ahead of its tombstone](bugs/commit-ahead-of-its-tombstone.md); [repeats in `put_many`](bugs/repeated-key-won-twice.md) |
+| 1 | Fixed | [LMCache's identity](bugs/lmcache-kernels-unnamed.md); [a front end's hashes](bugs/front-ends-hashes.md); [a node from a disk counts as known](bugs/member-from-disk-taken-for-known.md); [a commit ahead of its tombstone](bugs/commit-ahead-of-its-tombstone.md); [repeats in `put_many`](bugs/repeated-key-won-twice.md); [other ranks' experts](bugs/experts-of-other-ranks.md), by a refusal |
 | 1 | Run, and not reproduced | [SGLang's late attaching; a hit and a miss on vLLM 0.36; answers under load; asynchronous scheduling](engines-leads.md). [GPU code ran once](into-the-gpu.md#the-first-run-on-a-gpu), and had [one late call](bugs/first-gpu-call-late.md) |
 | 1 | Not reached | The page table through a sleep, which was only read; two far-off answers of Qwen3-Next; a GPU's save behind a paused node |
-| 2 | Fixed | [SIGHUP](bugs/hangup-frees-kept-memory.md); [lent slabs](bugs/buffers-taken-for-records.md); [one namespace's records on a disk](bugs/records-pushed-others-off-a-disk.md); three blocks for 4,097 bytes, which has no entry, but is guarded by `NorDoCopiesThatTakeThreeBlocksForJustOverOne` |
+| 2 | Fixed | [SIGHUP](bugs/hangup-frees-kept-memory.md); [lent slabs](bugs/buffers-taken-for-records.md); [one namespace's records on a disk](bugs/records-pushed-others-off-a-disk.md); [three blocks for 4,097 bytes](bugs/three-blocks-for-just-over-one.md) |
 | 2 | Fixed in part | [A loss in a drain with light puts](bugs/copies-took-all-that-was-saved.md), whose run was not repeated; [a repair that waits on voided spares](bugs/no-copies-onto-empty-drives.md), with no test |
 | 2 | Not reached, or no entry says so | Misses in a full-size `slice`; a drain that drops just after its copy is evicted; [a drain that counts on a cut-off node](bugs/drain-counted-a-node-just-cut-off.md); [young objects evicted after a drain](bugs/drain-evicted-the-newest.md); [keys lost in power cuts](a-dozen-machines.md); [old unexplained losses](unexplained-broken-promises.md); a large put that evicts beside free nodes |
 | 3 | Fixed | [A long adoption](bugs/failed-read-taken-for-damage.md); [a passing `EIO` in SQLite](bugs/failed-stat-closes-the-ledger.md) |
@@ -172,7 +172,7 @@ A seed means its run only at `217af9ec`. So *fixed* means that its cause was fou
 | 4 | Not reached | One revision for all tenants' quotas; [SQLite on a tenth of a core](bugs/waiting-for-sqlite.md) |
 | 5 | Fixed | [`put_many` with one oversized object](bugs/put-many-raised-for-a-lone-object.md) |
 | 5 | Fixed in part | [Restarts that stall after a wipe](bugs/restarts-stalled-long-after-a-wipe.md): `ButItStillWaitsToLearnWhetherOthersHearAnAbsentNodeWhoseKeysNobodyKnows` |
-| 5 | Not reached | `init --replace` resets the shards, returns early and accepts a mistyped path; `status --json` says `serving` with no node |
+| 5 | Reproduced, with no fix tried | [`init --replace` returns early](bugs/replace-returns-early.md). It also resets the shards and accepts a mistyped path, and `status --json` says `serving` with no node, but those break no document |
 
 ## What testers found since
 

@@ -15,3 +15,7 @@ Tombstones leave only when they are over their budget.
 **The tests.** `AServerWithAnEmptyLedgerDoesNotTakeThePoolOverInAnOutage` failed on all eight seeds before. `NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded` is the tester's second script as a story.
 
 **What is left.** A stray that first meets its nodes inside a partition, with no right server in reach, looks like a new server after a wipe. That is the case of two ledgers, which cannot be won.
+A developer, which was a model, showed it on real processes, by pausing each side in turn. With one, two or all of three nodes on its side, the stray took the pool's id, and acknowledged a remove after 17 s. The other side then served that object.
+Where both sides had made changes, removed objects were read for some seconds after they met. Both removes then held, but in one run a put that the stray had acknowledged was a miss.
+In four of five runs, a client that had been given only the right server still failed some or all of its reads as the run ended, 10 s or more later. Nothing was tried against this.
+Test, expected to fail: `test_a_server_on_a_wrong_ledger_does_not_serve_one_side_of_a_partition`.

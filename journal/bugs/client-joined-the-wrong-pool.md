@@ -17,3 +17,5 @@ and going over to it would turn acknowledged puts into misses. The error is *una
 names swapped, and expected reads to resume. It now expects the refusal, and the same read once the other server is mended.
 
 **Not covered.** Until its own pool has answered once, a client uses the other. It has nothing to tell them apart by.
+A developer, which was a model, retested this on real processes. With its own server paused, a new client read the other pool's bytes, was told that its own object was absent, and had a put acknowledged in the other pool.
+`test_a_client_that_hears_a_second_pool_late_uses_neither` shows that read, before the refusal.

@@ -19,3 +19,5 @@ If a pool begins again in a ledger at wholly new addresses, and a server that a 
 
 **Not covered.** A client or node that starts while it hears only the other pool joins that one. It has nothing to tell the two apart by.
 A client now [stops once it has heard both](client-joined-the-wrong-pool.md).
+A node does not: in a retest on real processes, one joined the smaller pool while the other's server was paused, and was still in it 8 s after that had resumed.
+Test, expected to fail: `test_a_new_node_ends_up_in_the_larger_pool_though_it_hears_that_late`.
