@@ -71,6 +71,9 @@ class Witnesses : public Story {
   // The third node followed one history, and the second's disk tells of another. Then the first starts.
   void BeginWithTwoLostHistories(bool with_a_remove) {
     BeginWithAStoppedNode(3);
+    if (with_a_remove) {  // It must reach that disk's label.
+      for (Medium& medium : sim->nodes()[1].media) medium.one_write_fails_in = 0;
+    }
     const LedgerService::Contents before = sim->ledger().contents();
     sim->Pause(sim->nodes()[2]);
     RestartMetas();
