@@ -755,8 +755,8 @@ BUGS = [
     Bug(
         "disks: an object in use leaves memory for a drive that has failed",
         "src/node/store_disk.cc",
-        "tier_.IsSound(copy->log, Now()) && ",
-        "",
+        "copy && !copy->log.resting() && !copy->log.failing() &&",
+        "copy &&",
     ),
     Bug(
         "disks: a put evicts if the oldest replicas that a drive has are being read",

@@ -835,10 +835,14 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
         if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
       }
       if (tries < 10) continue;  // Until the node has noticed.
-      store_->OfferForRepair(VersionFor(puts_), kSize);
-      if (store_->room().free >= kSize && puts_ < 112) Put();
+      const Version next = VersionFor(puts_);
+      store_->OfferForRepair(next, kSize);
+      Pin trial = store_->Begin(KeyFor(puts_), next, kSize, cause_);
+      const bool fits = trial && store_->Grow(next, *trial, kSize, cause_);
+      if (trial) store_->Withdraw(next, std::exchange(trial, nullptr));
+      if (fits && puts_ < 112) Put();
     }
-    EXPECT_EQ(puts_ < 112, hangs);
+    EXPECT_EQ(puts_ < 112, hangs) << puts_;
   }
 }
 
