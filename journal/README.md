@@ -153,81 +153,51 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
+- [a-wrong-ledger-took-the-pool.md](bugs/a-wrong-ledger-took-the-pool.md): A server with an empty ledger took the pool over during an outage
 - [abandoned-chunks-filled-the-link.md](bugs/abandoned-chunks-filled-the-link.md): A client whose link was overloaded let every read time out, and refused none
 - [abandoned-clear-removes-later-puts.md](bugs/abandoned-clear-removes-later-puts.md): A clear that was cancelled removed later puts
 - [aborted-put-gives-up.md](bugs/aborted-put-gives-up.md): A put that was aborted unheard gives up before its deadline
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
+- [acknowledgement-skipped.md](bugs/acknowledgement-skipped.md): A node that waited for room left bytes unacknowledged
+- [added-drive-awaited.md](bugs/added-drive-awaited.md): A drive that is added at an upgrade makes the pool await another (open)
 - [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
+- [attributes-emptied-a-pool.md](bugs/attributes-emptied-a-pool.md): One tenant's attributes emptied a pool
+- [attributes-never-reached-the-disk.md](bugs/attributes-never-reached-the-disk.md): Objects with attributes were evicted beside an empty drive
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
 - [audit-certificate-never-taken-up.md](bugs/audit-certificate-never-taken-up.md): The audit's `wrong_certificate` no longer reached its case
+- [backup-named-the-run-before.md](bugs/backup-named-the-run-before.md): Restoring a backup of the ledger made running nodes drop everything
+- [bad-block-in-a-move.md](bugs/bad-block-in-a-move.md): One unreadable block in a move cost hundreds of objects
 - [bad-block-rests-a-drive.md](bugs/bad-block-rests-a-drive.md): One bad block stopped all writes to a drive
+- [bad-drive-kept-its-node-down.md](bugs/bad-drive-kept-its-node-down.md): One stalled or rotten drive kept its node from starting
+- [beside-lmcache.md](bugs/beside-lmcache.md): With Rangewell's connector and LMCache's together, ordinary requests ended vLLM
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
+- [buffers-taken-for-records.md](bugs/buffers-taken-for-records.md): A node with a disk kept the memory that it had set aside for tiny objects
+- [busy-relay-cost-last-copies.md](bugs/busy-relay-cost-last-copies.md): A relay that was being read made puts evict last copies
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
+- [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
 - [cancelled-change-went-on.md](bugs/cancelled-change-went-on.md): A cancelled remove, drain or quota went on, and undid later changes
 - [change-waited-for-ever-for-a-witness.md](bugs/change-waited-for-ever-for-a-witness.md): A change waited for ever for a witness
-- [clone-hides-its-original.md](bugs/clone-hides-its-original.md): A drive that was once cloned is not awaited when it is left out
-- [closed-connection-ended-a-live-read.md](bugs/closed-connection-ended-a-live-read.md): A slow read lost its object when it changed connections
-- [damaged-memory-dropped-the-disks-copy.md](bugs/damaged-memory-dropped-the-disks-copy.md): Damage in memory also dropped the sound copy on a drive
-- [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
-- [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
-- [drain-and-cancel-took-turns.md](bugs/drain-and-cancel-took-turns.md): A drain and its cancellation overruled each other until one timed out
-- [drain-gave-up-on-a-resting-drive.md](bugs/drain-gave-up-on-a-resting-drive.md): A drain gave up while another node's drive rested
-- [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
-- [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied
-- [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
-- [expired-objects-evicted-live-ones.md](bugs/expired-objects-evicted-live-ones.md): Objects that had expired evicted live ones
-- [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
-- [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
-- [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
-- [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
-- [held-shard-dropped-for-a-later-label.md](bugs/held-shard-dropped-for-a-later-label.md): A held shard is dropped at a further repair of the log (fixed in part)
-- [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
-- [hurried-reads-refused-puts.md](bugs/hurried-reads-refused-puts.md): Reads with a few milliseconds had patient puts refused
-- [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
-- [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
-- [late-news-of-a-restart.md](bugs/late-news-of-a-restart.md): A read did not wait for its only holder, whose restart was not yet known
-- [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements
-- [put-gave-up-before-its-abort.md](bugs/put-gave-up-before-its-abort.md): A put gave up when only a meta server was killed
-- [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
-- [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
-- [pause-sent-the-nodes-to-the-old-file.md](bugs/pause-sent-the-nodes-to-the-old-file.md): A short pause sent the nodes to a server on a moved ledger's old file
-- [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
-- [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
-- [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
-- [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
-- [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
-- [old-backup-taken-for-a-fork.md](bugs/old-backup-taken-for-a-fork.md): Restoring an older backup emptied a node that had missed one remove
-- [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
-- [paused-in-a-commit.md](bugs/paused-in-a-commit.md): A put waits seconds for a node that is paused in its commit (open)
-- [prepared-date-replaced-the-committed.md](bugs/prepared-date-replaced-the-committed.md): A node's short pause failed puts that had a `ttl`
-- [probe-stopped-a-starting-node.md](bugs/probe-stopped-a-starting-node.md): The chart's liveness probe stopped a node that waited for a stalled drive
-- [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota (open)
-- [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
-- [recalled-tombstones-look-new.md](bugs/recalled-tombstones-look-new.md): A wipe and then a restore empty the disks of a node that missed no change
-- [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
-- [renewals-judged-by-the-leaf.md](bugs/renewals-judged-by-the-leaf.md): Four faults in how a server judged its own certificate
-- [repair-did-not-wait-for-running-witnesses.md](bugs/repair-did-not-wait-for-running-witnesses.md): A log was repaired without the witnesses that were running
-- [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
-- [restart-evicted-for-the-allowance.md](bugs/restart-evicted-for-the-allowance.md): A restart evicted objects for the allowance of keys and attributes
-- [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
-- [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
-- [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*
-- [puts-busy-after-a-cut.md](bugs/puts-busy-after-a-cut.md): Puts were *busy* after the faults were over
-- [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns
 - [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas`
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
 - [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
+- [client-forgot-meta-servers.md](bugs/client-forgot-meta-servers.md): A client forgot the meta servers that restarted
 - [client-joined-the-wrong-pool.md](bugs/client-joined-the-wrong-pool.md): A client that listed two pools stayed in the wrong one
 - [client-joins-a-pool-at-a-former-address.md](bugs/client-joins-a-pool-at-a-former-address.md): A client goes over to another pool that has a former meta server's address
 - [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
 - [clone-before-the-logs.md](bugs/clone-before-the-logs.md): A clone that reached a restarted meta server first revived removed objects
+- [clone-hides-its-original.md](bugs/clone-hides-its-original.md): A drive that was once cloned is not awaited when it is left out
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
 - [close-was-bad-input.md](bugs/close-was-bad-input.md): Closing a pool ended a call in flight with `ValueError`
+- [closed-connection-ended-a-live-read.md](bugs/closed-connection-ended-a-live-read.md): A slow read lost its object when it changed connections
+- [closed-view-was-not-logged.md](bugs/closed-view-was-not-logged.md): Changes waited for the dead after fewer deaths than the table says
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
+- [commit-ahead-of-its-tombstone.md](bugs/commit-ahead-of-its-tombstone.md): A replica could be committed before its put's tombstone was in the ledger
 - [configuration-code-sent-by-value.md](bugs/configuration-code-sent-by-value.md): An edit to the code of a model's configuration left its identity as it was
+- [copies-counted-against-a-quota.md](bugs/copies-counted-against-a-quota.md): A drain destroyed what a namespace with a quota had on disk
+- [copies-took-all-that-was-saved.md](bugs/copies-took-all-that-was-saved.md): A put beside a drain evicted an object that had not been saved yet
 - [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored
 - [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
 - [crash-loop-kept-a-dead-node.md](bugs/crash-loop-kept-a-dead-node.md): While a meta server kept crashing, a dead node was never given up
@@ -240,91 +210,91 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [damaged-key-out-of-order.md](bugs/damaged-key-out-of-order.md): One flipped bit in a SQLite ledger's file lost a shard, stopped the pool, or undid removes
 - [damaged-ledger-value.md](bugs/damaged-ledger-value.md): One flipped bit in the ledger's map emptied the pool, and one in a record wedged its key
 - [damaged-manifest.md](bugs/damaged-manifest.md): A replica whose checksums were damaged was never dropped
+- [damaged-memory-dropped-the-disks-copy.md](bugs/damaged-memory-dropped-the-disks-copy.md): Damage in memory also dropped the sound copy on a drive
 - [damaged-opening-denied.md](bugs/damaged-opening-denied.md): One flipped bit in a client's opening was reported as *denied*
 - [damaged-requests.md](bugs/damaged-requests.md): One flipped bit in a request read the wrong bytes
 - [damaged-revision.md](bugs/damaged-revision.md): One flipped bit in a SQLite ledger's revision emptied the pool
 - [dead-pool-stalled-engines.md](bugs/dead-pool-stalled-engines.md): A dead or paused pool stalled its engines
 - [deaf-owner-keeps-its-shards.md](bugs/deaf-owner-keeps-its-shards.md): An owner that misses one node can still keep its shards
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
+- [decoder-saved-others-state.md](bugs/decoder-saved-others-state.md): A decoder saved a prefill engine's state under its own identity
+- [demoted-to-a-dead-drive.md](bugs/demoted-to-a-dead-drive.md): Objects in use left memory for their copies on a dead drive
+- [denied-after-taking-effect.md](bugs/denied-after-taking-effect.md): A change could end as denied after it had taken effect
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
+- [disk-known-by-a-counter.md](bugs/disk-known-by-a-counter.md): Kept memory took one disk for another, and removed objects returned
+- [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
+- [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail
 - [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable
+- [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
+- [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind
+- [down-stopped-another-pool.md](bugs/down-stopped-another-pool.md): `rangewell down` stopped the nodes of another pool
 - [down-went-by-spelling.md](bugs/down-went-by-spelling.md): `down` left the disks, or stopped the pool of another folder
+- [drain-and-cancel-took-turns.md](bugs/drain-and-cancel-took-turns.md): A drain and its cancellation overruled each other until one timed out
+- [drain-counted-a-node-just-cut-off.md](bugs/drain-counted-a-node-just-cut-off.md): A drain counted on a node that had just been cut off
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
+- [drain-evicted-the-newest.md](bugs/drain-evicted-the-newest.md): A drain made the newest objects the first to be evicted
+- [drain-filled-the-disk-records.md](bugs/drain-filled-the-disk-records.md): A drain evicted thousands from a drive that was five sixths empty
+- [drain-forgot-a-left-out-drive.md](bugs/drain-forgot-a-left-out-drive.md): A drain said "empty" while one of its node's drives was left out
+- [drain-gave-up-on-a-resting-drive.md](bugs/drain-gave-up-on-a-resting-drive.md): A drain gave up while another node's drive rested
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
-- [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
-- [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
-- [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): A passing error closed a SQLite ledger for good, or cost it rows
-- [failed-thread-start-in-a-lookup.md](bugs/failed-thread-start-in-a-lookup.md): A thread that could not start might have ended the failover between etcd's members
-- [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading
-- [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
-- [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
-- [failure-forgotten-during-a-hold.md](bugs/failure-forgotten-during-a-hold.md): A lost replica was never rebuilt if the other was held through a takeover
-- [false-miss-as-an-unlisted-node-restarts.md](bugs/false-miss-as-an-unlisted-node-restarts.md): A false miss as a node that only another server heard starts from its disk
-- [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner
-- [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
-- [hold-outlasted-its-witnesses.md](bugs/hold-outlasted-its-witnesses.md): A hold outlasts the return of all its witnesses
-- [failure-forgotten-with-its-entry.md](bugs/failure-forgotten-with-its-entry.md): An object that a disk brings back stays at one replica
-- [put-gives-up-before-the-recheck.md](bugs/put-gives-up-before-the-recheck.md): A put gives up just after a slow node's link is mended
-- [waiting-reads-make-others-busy.md](bugs/waiting-reads-make-others-busy.md): Reads that wait for a dead owner make others busy
-- [many-losses-pass-for-evictions.md](bugs/many-losses-pass-for-evictions.md): Most of a failed drive's replicas are never rebuilt after a takeover
-- [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one
-- [map-guard-repeated-after-a-wipe.md](bugs/map-guard-repeated-after-a-wipe.md): A change to the map landed on a map that its server had never seen
-- [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
-- [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
-- [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare
-- [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
-- [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
-- [returning-drive-holds-the-whole-node.md](bugs/returning-drive-holds-the-whole-node.md): Mounting a left-out drive again makes all its node's older objects misses
-- [seen-restore-was-trusted.md](bugs/seen-restore-was-trusted.md): A restored log was trusted by the server that saw the restore
-- [tighter-quotas-evicted.md](bugs/tighter-quotas-evicted.md): Tighter quotas made drains and reads cost objects
-- [served-replicas-called-held.md](bugs/served-replicas-called-held.md): `status` called served replicas held
-- [unwitnessed-remove-undone.md](bugs/unwitnessed-remove-undone.md): A wipe undid a remove that no node had witnessed
-- [held-replicas-block-a-drain.md](bugs/held-replicas-block-a-drain.md): A drain of a node with held replicas never ended
-- [late-witness-taken-for-a-fork.md](bugs/late-witness-taken-for-a-fork.md): After a plain wipe, every object was held until an operator acted
-- [forget-dropped-held-replicas.md](bugs/forget-dropped-held-replicas.md): `forget absent` destroyed held replicas
-- [held-replicas-evict-for-a-quota.md](bugs/held-replicas-evict-for-a-quota.md): Held replicas made a quota evict live objects
-- [rollback-ends-a-hold.md](bugs/rollback-ends-a-hold.md): Going back to an older release ended a hold
-- [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
-- [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace
-- [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process
-- [put-many-with-attributes-ends-late.md](bugs/put-many-with-attributes-ends-late.md): `put_many` with large attributes ends late
-- [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied
-- [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
-- [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends
-- [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts
-- [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
-- [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (partly open)
-- [tenant-overflows-the-log.md](bugs/tenant-overflows-the-log.md): One tenant's changes overflow the log that all share (open)
-- [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk
-- [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
+- [drain-overwrote-a-full-drive.md](bugs/drain-overwrote-a-full-drive.md): A drain overwrote a full drive beside an empty one
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
 - [drain-vouched-for-itself.md](bugs/drain-vouched-for-itself.md): A draining node vouched for its own earlier run, and dropped the last replica
+- [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
+- [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied
 - [earlier-pool-restored.md](bugs/earlier-pool-restored.md): A backup of an earlier pool brought removed objects back
 - [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
+- [empty-ledger-took-kept-memory.md](bugs/empty-ledger-took-kept-memory.md): A server on an empty ledger made nodes drop their kept memory
+- [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
 - [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link
+- [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
+- [engine-test-timed-out.md](bugs/engine-test-timed-out.md): An engine's test timed out in CI
 - [engine-tests-reused-a-closing-connection.md](bugs/engine-tests-reused-a-closing-connection.md): An engine's test failed by chance with "connection reset"
 - [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
+- [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
+- [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
+- [evicted-in-the-log-but-served.md](bugs/evicted-in-the-log-but-served.md): The replica log said "evicted" of replicas that stayed
 - [evicted-while-read.md](bugs/evicted-while-read.md): An object was evicted while it was being read
 - [evictions-without-a-lease.md](bugs/evictions-without-a-lease.md): One silent node made the others evict last copies while they held spares
+- [example-guessed-the-states-shape.md](bugs/example-guessed-the-states-shape.md): The transformers example crashed on Qwen2 and on MLA models
+- [experts-of-other-ranks.md](bugs/experts-of-other-ranks.md): Other data-parallel ranks' experts were no part of the weights' name
+- [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
+- [expired-objects-evicted-live-ones.md](bugs/expired-objects-evicted-live-ones.md): Objects that had expired evicted live ones
 - [extra-key-passes-for-an-adapter.md](bugs/extra-key-passes-for-an-adapter.md): In SGLang, a request with no adapter can save its state as an adapter's
 - [failed-load-hung-vllm.md](bugs/failed-load-hung-vllm.md): One failed load hung vLLM for good
 - [failed-put-destroys.md](bugs/failed-put-destroys.md): A put that took no effect destroyed the key's object
+- [failed-read-taken-for-damage.md](bugs/failed-read-taken-for-damage.md): A read that failed or stalled was taken for damage, or for a blank drive
+- [failed-stat-closes-the-ledger.md](bugs/failed-stat-closes-the-ledger.md): A passing error closed a SQLite ledger for good, or cost it rows
+- [failed-thread-start-in-a-lookup.md](bugs/failed-thread-start-in-a-lookup.md): A thread that could not start might have ended the failover between etcd's members
+- [failure-forgotten-during-a-hold.md](bugs/failure-forgotten-during-a-hold.md): A lost replica was never rebuilt if the other was held through a takeover
+- [failure-forgotten-with-its-entry.md](bugs/failure-forgotten-with-its-entry.md): An object that a disk brings back stays at one replica
+- [failure-taken-for-eviction.md](bugs/failure-taken-for-eviction.md): A lost replica was taken for an evicted one, and never rebuilt
+- [failures-taken-for-evictions.md](bugs/failures-taken-for-evictions.md): Three ways in which a lost replica was not made again
+- [false-miss-as-an-unlisted-node-restarts.md](bugs/false-miss-as-an-unlisted-node-restarts.md): A false miss as a node that only another server heard starts from its disk
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
+- [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
+- [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss
+- [first-page-stops-the-pool.md](bugs/first-page-stops-the-pool.md): Flipped bits in a SQLite ledger's first page stopped the pool
+- [first-request-with-prompt-logprobs.md](bugs/first-request-with-prompt-logprobs.md): A first request with `prompt_logprobs` ended the engine
 - [first-server-back-changed-the-pool.md](bugs/first-server-back-changed-the-pool.md): A mistaken `--replicas` won if its server was the first back
 - [first-tls-call-to-etcd-hung.md](bugs/first-tls-call-to-etcd-hung.md): With TLS, a new connection to etcd could hang until its timeout
-- [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory was believed, and removed objects returned
-- [held-disks-missed-a-new-pools-changes.md](bugs/held-disks-missed-a-new-pools-changes.md): Held disks missed a new pool's changes, and took a `forget` for one
-- [own-ledger-emptied-held-disks.md](bugs/own-ledger-emptied-held-disks.md): A pool's own ledger emptied the disks that were held for it
-- [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
-- [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects
-- [save-over-a-quota-raised-value-error.md](bugs/save-over-a-quota-raised-value-error.md): A save that exceeded a quota raised `ValueError`
-- [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
+- [fitted-length-hid-the-scaling.md](bugs/fitted-length-hid-the-scaling.md): `--max-model-len auto` shared state with an engine of another rotary scaling
+- [flaky-drive-taken-for-bad-blocks.md](bugs/flaky-drive-taken-for-bad-blocks.md): A drive that failed reads at random had sound objects dropped
 - [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool
+- [flood-evicts-a-small-tenant.md](bugs/flood-evicts-a-small-tenant.md): A flood of concurrent puts evicts what a small tenant is reading
+- [forget-dropped-held-replicas.md](bugs/forget-dropped-held-replicas.md): `forget absent` destroyed held replicas
+- [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
+- [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
+- [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
+- [forgotten-node-after-a-wipe.md](bugs/forgotten-node-after-a-wipe.md): What a tester found after wiping the ledger
 - [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
+- [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
+- [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart
 - [gave-up-on-a-healthy-holder.md](bugs/gave-up-on-a-healthy-holder.md): A read gave up on an intact replica
+- [going-back-a-release.md](bugs/going-back-a-release.md): Removed objects returned after going back to 0.1.0 and upgrading again
 - [gpu-copies-past-the-deadline.md](bugs/gpu-copies-past-the-deadline.md): A load into a GPU ended several kernels late
 - [gpu-loads-starved-others.md](bugs/gpu-loads-starved-others.md): Two loads from a silent node held up every other load into that GPU
 - [gpu-read-missed-a-rewritten-key.md](bugs/gpu-read-missed-a-rewritten-key.md): A read into a GPU said miss for a key that had been written again
@@ -335,13 +305,26 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [guard-waited-for-good.md](bugs/guard-waited-for-good.md): The guard waited for good, though every member was up
 - [guessed-quota.md](bugs/guessed-quota.md): One failed read of etcd's metrics could evict records
 - [hand-written-tls.md](bugs/hand-written-tls.md): The hand-written TLS records were not TLS 1.3
+- [hangup-frees-kept-memory.md](bugs/hangup-frees-kept-memory.md): SIGHUP freed a node's memory though it had a custodian
+- [held-and-served-disk-is-emptied.md](bugs/held-and-served-disk-is-emptied.md): A disk that is both held and served is emptied by the next restart
+- [held-disks-missed-a-new-pools-changes.md](bugs/held-disks-missed-a-new-pools-changes.md): Held disks missed a new pool's changes, and took a `forget` for one
+- [held-drive-beside-drains-and-outages.md](bugs/held-drive-beside-drains-and-outages.md): A drive that came back stopped a pool without a ledger, and a drain left a held one behind
+- [held-replicas-block-a-drain.md](bugs/held-replicas-block-a-drain.md): A drain of a node with held replicas never ended
+- [held-replicas-evict-for-a-quota.md](bugs/held-replicas-evict-for-a-quota.md): Held replicas made a quota evict live objects
+- [held-shard-dropped-for-a-later-label.md](bugs/held-shard-dropped-for-a-later-label.md): A held shard is dropped at a further repair of the log (fixed in part)
 - [history-evicts-records.md](bugs/history-evicts-records.md): History in etcd, and puts that were refused, evicted most of a pool
 - [hit-killed-an-embedding-server.md](bugs/hit-killed-an-embedding-server.md): A hit killed an embedding server
 - [hit-with-another-requests-experts.md](bugs/hit-with-another-requests-experts.md): After a hit, SGLang returned another request's routed experts
 - [hit-without-routed-experts.md](bugs/hit-without-routed-experts.md): A hit would end a vLLM server that returns routed experts
+- [hold-outlasted-its-witnesses.md](bugs/hold-outlasted-its-witnesses.md): A hold outlasts the return of all its witnesses
 - [hostile-tenant-was-never-heard.md](bugs/hostile-tenant-was-never-heard.md): The simulator's hostile tenant had not been heard since frames got checksums
 - [hot-evicted-before-idle.md](bugs/hot-evicted-before-idle.md): A large put evicted objects that were being read, and kept idle ones
+- [hot-objects-lost-their-place-on-disk.md](bugs/hot-objects-lost-their-place-on-disk.md): A crash lost just the most read objects of a drive
+- [hot-objects-shed-behind-a-cut.md](bugs/hot-objects-shed-behind-a-cut.md): Objects that are being read lose a replica while their node cannot reach their owner
 - [hub-cache-was-trusted.md](bugs/hub-cache-was-trusted.md): Weights in the hub's cache had a published commit's name, though they were not that commit's
+- [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
+- [hung-drive-idled-the-other.md](bugs/hung-drive-idled-the-other.md): A drive whose writes hung kept a sound one idle
+- [hurried-reads-refused-puts.md](bugs/hurried-reads-refused-puts.md): Reads with a few milliseconds had patient puts refused
 - [hybrid-load-of-a-miss-raised.md](bugs/hybrid-load-of-a-miss-raised.md): `HybridCache.load` of a miss raised `KeyError`
 - [identity-left-out-files.md](bugs/identity-left-out-files.md): An engine's identity left out files that its state depends on
 - [identity-left-out-remote-code.md](bugs/identity-left-out-remote-code.md): An engine's identity left out code from another repository
@@ -350,111 +333,234 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [init-skips-the-wait.md](bugs/init-skips-the-wait.md): `rangewell init` let a new pool serve while the old one's leases ran
 - [instructions-that-failed.md](bugs/instructions-that-failed.md): Four instructions did not work
 - [int32-page-ids-wrapped.md](bugs/int32-page-ids-wrapped.md): `kv.Pages` saved and loaded the wrong pages for ids of 32 bits
+- [keeper-cut-off-from-the-meta-servers.md](bugs/keeper-cut-off-from-the-meta-servers.md): A repair took the spare of a keeper that was cut off from the meta servers
+- [keeper-vouched-for-a-hung-drive.md](bugs/keeper-vouched-for-a-hung-drive.md): A keeper vouched for a drive whose writes had hung
+- [keeper-with-a-failed-drive.md](bugs/keeper-with-a-failed-drive.md): Last sound copies were shed for a keeper whose drive had failed
+- [kept-memory-of-a-stale-run.md](bugs/kept-memory-of-a-stale-run.md): A node that had missed nothing was made to drop its kept memory
+- [key-files-not-followed.md](bugs/key-files-not-followed.md): A client did not follow its token file
 - [keys-overwritten.md](bugs/keys-overwritten.md): `up` and `certs` overwrote a secret or an authority
+- [labels-in-reverse.md](bugs/labels-in-reverse.md): Two labels were written in reverse, and a stop took 10 s
+- [last-summary-never-rewritten.md](bugs/last-summary-never-rewritten.md): One failed write lost a segment's objects at the next restart
 - [late-answers-keep-shards.md](bugs/late-answers-keep-shards.md): A meta server that heard the ledger late kept its shards, and served none
 - [late-calls.md](bugs/late-calls.md): Calls ended late when their I/O thread was busy
 - [late-in-a-fork.md](bugs/late-in-a-fork.md): Calls ended late while their process forked
 - [late-in-untouched-memory.md](bugs/late-in-untouched-memory.md): A read into untouched memory ended seconds late
+- [late-ledger-emptied-disks.md](bugs/late-ledger-emptied-disks.md): A ledger that was mounted 20 s late emptied every disk
+- [late-news-of-a-restart.md](bugs/late-news-of-a-restart.md): A read did not wait for its only holder, whose restart was not yet known
 - [late-when-preempted.md](bugs/late-when-preempted.md): Calls ended late when processors were short
+- [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
+- [late-witness-taken-for-a-fork.md](bugs/late-witness-taken-for-a-fork.md): After a plain wipe, every object was held until an operator acted
 - [leads-evicted-the-young.md](bugs/leads-evicted-the-young.md): After touches, a full pool evicted its newest objects first
 - [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
+- [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements
 - [leftovers-kept-puts-out.md](bugs/leftovers-kept-puts-out.md): After `init --replace`, puts were refused until every old record had been deleted
 - [lent-pages-block-puts.md](bugs/lent-pages-block-puts.md): A read token kept all puts out with lent pages
-- [lmcache-mixed-adapters-and-weights.md](bugs/lmcache-mixed-adapters-and-weights.md): Behind LMCache, one LoRA request or a reload gave other engines wrong tokens
+- [less-memory-dropped-the-newest.md](bugs/less-memory-dropped-the-newest.md): A restart with less memory dropped the newest objects
+- [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
+- [lifted-quota-returned.md](bugs/lifted-quota-returned.md): After a wipe, a server that had been paused put a lifted quota back
+- [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect
+- [lmcache-freed-a-request-twice.md](bugs/lmcache-freed-a-request-twice.md): Behind LMCache, a client that left during a load ended the engine
+- [lmcache-kernels-unnamed.md](bugs/lmcache-kernels-unnamed.md): Behind LMCache, the identity left out how pages are packed
 - [lmcache-keys-named-no-weights.md](bugs/lmcache-keys-named-no-weights.md): LMCache's keys named no weights
+- [lmcache-mixed-adapters-and-weights.md](bugs/lmcache-mixed-adapters-and-weights.md): Behind LMCache, one LoRA request or a reload gave other engines wrong tokens
+- [lmcache-paused-server.md](bugs/lmcache-paused-server.md): A paused LMCache server stored pages that had gone to another tenant
+- [lmcache-ranks-shared-keys.md](bugs/lmcache-ranks-shared-keys.md): Ranks on two LMCache servers had the same keys
+- [lmcache-stored-ahead-of-the-prefill.md](bugs/lmcache-stored-ahead-of-the-prefill.md): After a failed load, LMCache stored chunks that were not yet computed
+- [lmcache-stored-null-pages.md](bugs/lmcache-stored-null-pages.md): LMCache stored pages that had left a sliding window
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
 - [loans-outlasted-their-connections.md](bugs/loans-outlasted-their-connections.md): A put that needed over half of a node was refused for up to 10 s
 - [lookups-took-every-descriptor.md](bugs/lookups-took-every-descriptor.md): Lookups of objects on dead nodes took a connection each
+- [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
+- [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
+- [many-losses-pass-for-evictions.md](bugs/many-losses-pass-for-evictions.md): Most of a failed drive's replicas are never rebuilt after a takeover
+- [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one
+- [map-guard-repeated-after-a-wipe.md](bugs/map-guard-repeated-after-a-wipe.md): A change to the map landed on a map that its server had never seen
+- [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
 - [mapped-weights-overwritten.md](bugs/mapped-weights-overwritten.md): `cp` over a mapped adapter or model gave other engines wrong tokens
 - [match-of-too-many-objects.md](bugs/match-of-too-many-objects.md): A match raised for a prompt of over 65,536 objects
 - [match-outgrew-a-stat.md](bugs/match-outgrew-a-stat.md): `PrefixCache.match` raised on a chain of many large objects
+- [member-from-disk-taken-for-known.md](bugs/member-from-disk-taken-for-known.md): A node that started from its disk caused false misses until its inventory ended
+- [memory-for-disks.md](bugs/memory-for-disks.md): The check of `--memory` ignored what disks need
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
+- [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
 - [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
 - [miss-while-a-holder-is-slow.md](bugs/miss-while-a-holder-is-slow.md): An object whose put had timed out was a miss while a slow node confirmed it
 - [more-memory-than-there-is.md](bugs/more-memory-than-there-is.md): A node started with more memory than its host or container had
+- [moved-before-a-label.md](bugs/moved-before-a-label.md): A crash lost labelled objects that had just been carried on
 - [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
+- [name-ends-in-half-a-character.md](bugs/name-ends-in-half-a-character.md): A namespace that ends in half a character aborted a build
 - [name-server-kept-etcd-away.md](bugs/name-server-kept-etcd-away.md): A name server that hung kept meta servers from etcd
+- [named-by-its-draft.md](bugs/named-by-its-draft.md): A vLLM engine could be named by its draft model alone
+- [needless-repairs.md](bugs/needless-repairs.md): A needless repair can cost another object its spare
+- [never-computed-blocks-saved.md](bugs/never-computed-blocks-saved.md): vLLM's connector saved blocks that no step had computed
 - [new-node-hid-misses.md](bugs/new-node-hid-misses.md): A new node that one meta server could not hear made its evicted keys *unavailable*
+- [new-objects-evicted-first.md](bugs/new-objects-evicted-first.md): A full pool evicted objects that had just been put, ahead of far older ones
+- [new-pool-takes-a-live-pools-id.md](bugs/new-pool-takes-a-live-pools-id.md): A new pool takes a live pool's id from a reused disk, and the two mix
+- [no-copies-onto-empty-drives.md](bugs/no-copies-onto-empty-drives.md): Repairs and drains stopped, though the drives were nearly empty
+- [no-copy-from-a-slow-drive.md](bugs/no-copy-from-a-slow-drive.md): No repair or drain could copy from a slow drive
 - [no-hardening-flags.md](bugs/no-hardening-flags.md): The build lacked the distribution's hardening flags
 - [no-miss-without-nodes.md](bugs/no-miss-without-nodes.md): With no node up at all, an object never became a miss
+- [no-wait-for-a-restarted-holders-lease.md](bugs/no-wait-for-a-restarted-holders-lease.md): A read gave up on a restarted holder during a takeover
 - [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
+- [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
+- [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
+- [old-backup-taken-for-a-fork.md](bugs/old-backup-taken-for-a-fork.md): Restoring an older backup emptied a node that had missed one remove
+- [old-copy-beside-its-disk.md](bugs/old-copy-beside-its-disk.md): An old copy of a disk cost its original's objects
 - [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
 - [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
+- [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*
+- [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
 - [one-address-of-a-name.md](bugs/one-address-of-a-name.md): One dead meta server behind a name kept every new client and node out
+- [one-bad-certificate.md](bugs/one-bad-certificate.md): One server's expired certificate denied a share of all keys
 - [one-domain-twice-in-a-replica-set.md](bugs/one-domain-twice-in-a-replica-set.md): A replica set named one failure domain twice, so a shed replica was made again
 - [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
 - [one-link-hid-evictions.md](bugs/one-link-hid-evictions.md): One broken link left evicted keys neither readable nor writable
 - [one-node-took-all-repairs.md](bugs/one-node-took-all-repairs.md): The emptiest node was given every repair, though it failed them all
+- [one-put-after-a-drain-evicts-all.md](bugs/one-put-after-a-drain-evicts-all.md): After a drain, one put makes a quota evict the whole namespace
+- [one-servers-lost-ledger-ended-calls.md](bugs/one-servers-lost-ledger-ended-calls.md): One server's lost ledger ended calls
+- [one-slow-block-held-a-drive.md](bugs/one-slow-block-held-a-drive.md): One slow block kept a sound drive out until a restart
 - [one-value-many-spellings.md](bugs/one-value-many-spellings.md): Quotes, blanks and byte-order marks changed what a setting meant
 - [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
 - [open-to-other-users.md](bugs/open-to-other-users.md): Any user of the host could read and replace a local pool's objects
+- [openssl-settings-abort-the-client.md](bugs/openssl-settings-abort-the-client.md): OpenSSL's settings can abort the client's process
+- [outgoing-replicas-not-counted.md](bugs/outgoing-replicas-not-counted.md): A restart evicted from a namespace within its quota, and another stayed at four times its own
+- [own-ledger-emptied-held-disks.md](bugs/own-ledger-emptied-held-disks.md): A pool's own ledger emptied the disks that were held for it
 - [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse
+- [pause-sent-the-nodes-to-the-old-file.md](bugs/pause-sent-the-nodes-to-the-old-file.md): A short pause sent the nodes to a server on a moved ledger's old file
+- [paused-in-a-commit.md](bugs/paused-in-a-commit.md): A put waits seconds for a node that is paused in its commit (open)
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
 - [pool-flag-ignored.md](bugs/pool-flag-ignored.md): `RANGEWELL_POOL` outranked `--pool`, so `rm` removed from the wrong pool
 - [preempted-put-was-unavailable.md](bugs/preempted-put-was-unavailable.md): A huge put that lost its memory was *unavailable*, and not *busy*
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
+- [prepared-date-replaced-the-committed.md](bugs/prepared-date-replaced-the-committed.md): A node's short pause failed puts that had a `ttl`
+- [probe-stopped-a-starting-node.md](bugs/probe-stopped-a-starting-node.md): The chart's liveness probe stopped a node that waited for a stalled drive
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
+- [promotion-overwrote-the-drive.md](bugs/promotion-overwrote-the-drive.md): Reads alone evicted objects from a full drive
 - [protocol-changed-under-one-number.md](bugs/protocol-changed-under-one-number.md): The protocol changed while its number stayed 6
+- [put-after-reads-evicted.md](bugs/put-after-reads-evicted.md): After reads, one put evicted beside an idle drive
+- [put-gave-up-before-its-abort.md](bugs/put-gave-up-before-its-abort.md): A put gave up when only a meta server was killed
+- [put-gives-up-before-the-recheck.md](bugs/put-gives-up-before-the-recheck.md): A put gives up just after a slow node's link is mended
 - [put-in-doubt-counts-a-dead-replica.md](bugs/put-in-doubt-counts-a-dead-replica.md): A put in doubt returned true with replicas that never existed together
 - [put-in-doubt-waited-for-no-repair.md](bugs/put-in-doubt-waited-for-no-repair.md): A put in doubt waited for a repair that never came
+- [put-many-raised-for-a-lone-object.md](bugs/put-many-raised-for-a-lone-object.md): `put_many` raised for an oversized object only when it was alone
 - [put-many-refused-itself.md](bugs/put-many-refused-itself.md): The large objects of a `put_many` refused each other
+- [put-many-with-attributes-ends-late.md](bugs/put-many-with-attributes-ends-late.md): `put_many` with large attributes ends late
+- [put-over-a-new-quota.md](bugs/put-over-a-new-quota.md): An object larger than a new quota is taken, and the namespace is emptied
+- [put-refused-for-a-lifted-quota.md](bugs/put-refused-for-a-lifted-quota.md): A put was refused for a quota that had just been raised
 - [put-refused-on-an-old-check.md](bugs/put-refused-on-an-old-check.md): A put was refused for a check of a node's address that was already out of date
+- [put-true-though-never-readable-together.md](bugs/put-true-though-never-readable-together.md): A put was true though its replicas were never readable at one time
 - [put-true-with-a-dead-replica.md](bugs/put-true-with-a-dead-replica.md): A put returned true with a replica that was dead
+- [puts-busy-after-a-cut.md](bugs/puts-busy-after-a-cut.md): Puts were *busy* after the faults were over
+- [puts-give-up-as-a-cut-ends.md](bugs/puts-give-up-as-a-cut-ends.md): Puts that waited through a cut fail at the moment it ends
 - [puts-queued-for-a-paused-node.md](bugs/puts-queued-for-a-paused-node.md): Puts queued for a paused node, and timed out
 - [python-drain-overrules-cancel.md](bugs/python-drain-overrules-cancel.md): Python's `drain` overruled a cancel
 - [queued-puts-blame-nodes.md](bugs/queued-puts-blame-nodes.md): Puts that waited for their own client blamed healthy nodes
+- [quota-calls-not-forwarded.md](bugs/quota-calls-not-forwarded.md): Quota calls and touches did not get round an unreachable meta server
+- [quota-lifted-after-a-wipe-returns.md](bugs/quota-lifted-after-a-wipe-returns.md): A quota that was lifted after a wipe returns, and evicts
+- [quotas-loosened-by-holds-and-disks.md](bugs/quotas-loosened-by-holds-and-disks.md): Two fixes let a namespace exceed its quota (open)
+- [quotas-off-after-a-wipe.md](bugs/quotas-off-after-a-wipe.md): No quota is enforced after a wipe while a meta server is gone
+- [read-objects-overwritten.md](bugs/read-objects-overwritten.md): Objects that had been read were overwritten on an idle drive, or after a restart
+- [read-of-a-replaced-key-hung.md](bugs/read-of-a-replaced-key-hung.md): A whole read of a replaced key hung while no owner could answer
 - [reader-freezes-node.md](bugs/reader-freezes-node.md): A read token dropped a node out of the pool
 - [readers-keep-puts-out.md](bugs/readers-keep-puts-out.md): Readers kept every put out
 - [reads-fail-in-a-long-takeover.md](bugs/reads-fail-in-a-long-takeover.md): With a million objects, a rolling restart of the meta servers failed reads
+- [reads-failed-through-a-failover.md](bugs/reads-failed-through-a-failover.md): Reads with a healthy holder failed through a failover
+- [reads-took-objects-off-a-drive.md](bugs/reads-took-objects-off-a-drive.md): Reads alone took labelled objects off a full drive
 - [rebuild-kept-the-pool-closed.md](bugs/rebuild-kept-the-pool-closed.md): A pool that rebuilt its records stayed closed for too long
+- [recalled-tombstones-count-as-missed.md](bugs/recalled-tombstones-count-as-missed.md): A second wipe counts recalled changes as missed (open)
+- [recalled-tombstones-look-new.md](bugs/recalled-tombstones-look-new.md): A wipe and then a restore empty the disks of a node that missed no change
+- [records-evicted-objects-in-use.md](bugs/records-evicted-objects-in-use.md): Full records evicted a drive's objects in the order of their puts
 - [records-of-vanished-shards.md](bugs/records-of-vanished-shards.md): After `init --replace` with fewer shards, the old records blocked all puts
+- [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room
 - [registry-deleted-too-soon.md](bugs/registry-deleted-too-soon.md): A server that no node had found deleted the registry, and healthy replicas were then repaired
+- [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
+- [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
+- [remove-says-false-for-a-silent-holder.md](bugs/remove-says-false-for-a-silent-holder.md): After a cold takeover, a remove of an object whose only holder is silent says *false*
+- [renewals-judged-by-the-leaf.md](bugs/renewals-judged-by-the-leaf.md): Four faults in how a server judged its own certificate
+- [repair-did-not-wait-for-running-witnesses.md](bugs/repair-did-not-wait-for-running-witnesses.md): A log was repaired without the witnesses that were running
+- [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
+- [repaired-log-bars-sound-replicas.md](bugs/repaired-log-bars-sound-replicas.md): A wipe, a restore or one lost write of the ledger costs sound replicas (partly open)
 - [repairs-crawled.md](bugs/repairs-crawled.md): Repairs crawled after a short cut, beside a slow node, and after many reviews
 - [repairs-evict-last-copies.md](bugs/repairs-evict-last-copies.md): Repairs and drains destroyed other objects' last copies
+- [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk
 - [repairs-missed-or-late.md](bugs/repairs-missed-or-late.md): Repairs were missed, made twice, or too late to save objects
+- [repeated-key-won-twice.md](bugs/repeated-key-won-twice.md): Two repeats of a key in `put_many` could both be true
+- [replace-returns-early.md](bugs/replace-returns-early.md): `init --replace` returns while old objects are still read
 - [replicas-differ-between-servers.md](bugs/replicas-differ-between-servers.md): A meta server restarted without `--replicas 3` acknowledged puts with two replicas
+- [reset-fails-behind-lmcache.md](bugs/reset-fails-behind-lmcache.md): Behind LMCache, a reset or a pause of running requests often failed
+- [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
+- [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
+- [restart-evicted-for-the-allowance.md](bugs/restart-evicted-for-the-allowance.md): A restart evicted objects for the allowance of keys and attributes
+- [restarted-hung-node-kept-out.md](bugs/restarted-hung-node-kept-out.md): A hung node that was restarted was kept out for 7 s
+- [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
+- [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory was believed, and removed objects returned
 - [restore-with-a-caught-up-revision.md](bugs/restore-with-a-caught-up-revision.md): An undeclared restore could stop the pool for good
+- [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
+- [returning-drive-holds-the-whole-node.md](bugs/returning-drive-holds-the-whole-node.md): Mounting a left-out drive again makes all its node's older objects misses
+- [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed
 - [revocation-ignored.md](bugs/revocation-ignored.md): A revocation was ignored while a TLS file was unusable
+- [revocation-lost-to-its-spelling.md](bugs/revocation-lost-to-its-spelling.md): A token stayed valid after `revoke a # note` or `revoke a,b`
 - [revocations-evict.md](bugs/revocations-evict.md): Revocations made nodes evict that had room
 - [rings-outlive-charge.md](bugs/rings-outlive-charge.md): Rings outlived their charge
+- [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
+- [rollback-ends-a-hold.md](bugs/rollback-ends-a-hold.md): Going back to an older release ended a hold
+- [rollback-undid-revocations.md](bugs/rollback-undid-revocations.md): `helm rollback` undid a revocation
 - [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
 - [rotary-scaling-by-length.md](bugs/rotary-scaling-by-length.md): Engines shared state whose rotary scaling depends on a prompt's length
+- [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
 - [same-hash.md](bugs/same-hash.md): Two namespaces with one hash read each other's bytes
+- [save-over-a-quota-raised-value-error.md](bugs/save-over-a-quota-raised-value-error.md): A save that exceeded a quota raised `ValueError`
+- [saved-after-the-last-label.md](bugs/saved-after-the-last-label.md): A replica vanished in a graceful restart, if its save ended after the last label
+- [search-for-saved-replicas-gave-up.md](bugs/search-for-saved-replicas-gave-up.md): A put evicted beside replicas that a drive had already
 - [second-loss-of-writes.md](bugs/second-loss-of-writes.md): A second loss of the ledger's writes, while the new pool waited, dropped everything
 - [seeds-that-still-fail.md](bugs/seeds-that-still-fail.md): Four of 162,000 seeds failed
+- [seen-restore-was-trusted.md](bugs/seen-restore-was-trusted.md): A restored log was trusted by the server that saw the restore
+- [served-replicas-called-held.md](bugs/served-replicas-called-held.md): `status` called served replicas held
 - [server-back-at-once-from-a-power-cut.md](bugs/server-back-at-once-from-a-power-cut.md): A meta server that was back at once from a power cut failed reads for a second
 - [server-blamed-nodes-for-its-own-dials.md](bugs/server-blamed-nodes-for-its-own-dials.md): A meta server that was out of descriptors called every node unreachable
 - [server-comes-back-in-another-pool.md](bugs/server-comes-back-in-another-pool.md): A meta server that came back in another pool answered its old pool's clients
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
+- [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
+- [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
+- [sglang-write-back-died-in-a-stall.md](bugs/sglang-write-back-died-in-a-stall.md): SGLang with `write_back` ended itself when the pool stalled
+- [shards-moved-back-too-soon.md](bugs/shards-moved-back-too-soon.md): Shards moved back before the waiting puts had been served
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [short-prefills-lengthened-loads.md](bugs/short-prefills-lengthened-loads.md): After hits in its own cache, vLLM waited far too long for a slow load
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
+- [slow-drive-delays-a-start.md](bugs/slow-drive-delays-a-start.md): A slow drive delays its node's start for longer than a stalled one
 - [slow-drive-never-given-up.md](bugs/slow-drive-never-given-up.md): A drive that answered too late for any reader was never given up
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long
 - [slow-log-slows-a-node.md](bugs/slow-log-slows-a-node.md): A slow or stalled log slowed its server
+- [slow-name-kept-engines-away.md](bugs/slow-name-kept-engines-away.md): An engine never used a pool whose name was slow to resolve
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
+- [small-drive-rewrote-itself.md](bugs/small-drive-rewrote-itself.md): A small drive rewrote itself until its budget was spent, and each start renewed that
 - [small-gaps-in-fixes.md](bugs/small-gaps-in-fixes.md): Small gaps in four fixes (open)
+- [socket-names-taken.md](bugs/socket-names-taken.md): Another user took a socket's name, and a node lost its memory or its clients
+- [sockets-for-good.md](bugs/sockets-for-good.md): After one refused mapping, a busy client never shared memory again
+- [sound-disk-emptied.md](bugs/sound-disk-emptied.md): A sound disk was emptied beside kept memory, or beside an older disk
 - [spares-outlived-a-restarted-keeper.md](bugs/spares-outlived-a-restarted-keeper.md): Last copies could be shed for seconds after their keeper had restarted
 - [spares-outlived-shedding.md](bugs/spares-outlived-shedding.md): Spares were still shed after `--shedding off`
+- [spent-budget-overwrote-objects-in-use.md](bugs/spent-budget-overwrote-objects-in-use.md): A drive that lived on its daily budget overwrote objects in use
 - [split-by-a-moved-ledger.md](bugs/split-by-a-moved-ledger.md): A slip while a SQLite ledger was moved split the pool, or emptied it
 - [split-gguf-named-by-one-shard.md](bugs/split-gguf-named-by-one-shard.md): A split GGUF was named by one of its shards
 - [stale-claim.md](bugs/stale-claim.md): A replaced server claimed its old shards in a new pool, and their objects were dropped
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
 - [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
-- [first-page-stops-the-pool.md](bugs/first-page-stops-the-pool.md): Flipped bits in a SQLite ledger's first page stopped the pool
-- [socket-names-taken.md](bugs/socket-names-taken.md): Another user took a socket's name, and a node lost its memory or its clients
-- [hangup-frees-kept-memory.md](bugs/hangup-frees-kept-memory.md): SIGHUP freed a node's memory though it had a custodian
 - [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log froze a server
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
 - [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good
+- [status-page-shows-hot-objects.md](bugs/status-page-shows-hot-objects.md): Without a secret, the status page shows single objects
+- [stop-needed-memory-twice.md](bugs/stop-needed-memory-twice.md): SIGTERM took more memory than a node's limit
+- [stop-ran-out-of-descriptors.md](bugs/stop-ran-out-of-descriptors.md): SIGTERM ran out of descriptors, and kept nothing
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
+- [stop-token-shown.md](bugs/stop-token-shown.md): An answer of one token showed its stop token
 - [stranded-reads-refuse-others.md](bugs/stranded-reads-refuse-others.md): Reads that waited for one failed node got a client's other reads refused
 - [stranger-ends-a-pool.md](bugs/stranger-ends-a-pool.md): One node of another pool could end a healthy pool
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
@@ -462,16 +568,16 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stray-replica-after-the-faults.md](bugs/stray-replica-after-the-faults.md): A node holds a stray replica long after the last fault
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
-- [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
+- [successor-told-too-soon.md](bugs/successor-told-too-soon.md): A namespace at its quota lost a replica when holders changed twice
 - [sum-of-different-moments.md](bugs/sum-of-different-moments.md): A drain evicted from a namespace that was within its quota
+- [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
 - [surplus-copies-counted.md](bugs/surplus-copies-counted.md): A node that returned cost a namespace near its quota its oldest objects
-- [late-ledger-emptied-disks.md](bugs/late-ledger-emptied-disks.md): A ledger that was mounted 20 s late emptied every disk
-- [empty-ledger-took-kept-memory.md](bugs/empty-ledger-took-kept-memory.md): A server on an empty ledger made nodes drop their kept memory
-- [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
-- [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
-- [lifted-quota-returned.md](bugs/lifted-quota-returned.md): After a wipe, a server that had been paused put a lifted quota back
 - [surplus-copies-make-a-drain-evict.md](bugs/surplus-copies-make-a-drain-evict.md): A drain or a crash makes a quota evict, when surplus copies replace replicas on a disk
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
+- [takeover-read-all-logs.md](bugs/takeover-read-all-logs.md): A takeover in a large pool stalled on one page of the ledger
+- [tenant-overflows-the-log.md](bugs/tenant-overflows-the-log.md): One tenant's changes overflow the log that all share (open)
+- [three-blocks-for-just-over-one.md](bugs/three-blocks-for-just-over-one.md): The room for copies ignored that 4,097 bytes take three blocks
+- [tighter-quotas-evicted.md](bugs/tighter-quotas-evicted.md): Tighter quotas made drains and reads cost objects
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
 - [touch-did-not-move-the-young.md](bugs/touch-did-not-move-the-young.md): A namespace at its quota evicted first what it had just touched
@@ -479,38 +585,36 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [transformers-example-followed-the-models-settings.md](bugs/transformers-example-followed-the-models-settings.md): The transformers example gave wrong tokens for some models' own settings
 - [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration
 - [transformers-example-needed-the-pool.md](bugs/transformers-example-needed-the-pool.md): The transformers example failed with the pool down
-- [kept-memory-of-a-stale-run.md](bugs/kept-memory-of-a-stale-run.md): A node that had missed nothing was made to drop its kept memory
-- [two-source-addresses.md](bugs/two-source-addresses.md): Removed objects were read again when two servers saw a node at different source addresses
-- [going-back-a-release.md](bugs/going-back-a-release.md): Removed objects returned after going back to 0.1.0 and upgrading again
-- [member-from-disk-taken-for-known.md](bugs/member-from-disk-taken-for-known.md): A node that started from its disk caused false misses until its inventory ended
-- [commit-ahead-of-its-tombstone.md](bugs/commit-ahead-of-its-tombstone.md): A replica could be committed before its put's tombstone was in the ledger
-- [remove-says-false-for-a-silent-holder.md](bugs/remove-says-false-for-a-silent-holder.md): After a cold takeover, a remove of an object whose only holder is silent says *false*
 - [ttl-began-before-the-commit.md](bugs/ttl-began-before-the-commit.md): A `ttl` began before the commit
-- [backup-named-the-run-before.md](bugs/backup-named-the-run-before.md): Restoring a backup of the ledger made running nodes drop everything
-- [closed-view-was-not-logged.md](bugs/closed-view-was-not-logged.md): Changes waited for the dead after fewer deaths than the table says
-- [failures-taken-for-evictions.md](bugs/failures-taken-for-evictions.md): Three ways in which a lost replica was not made again
-- [saved-after-the-last-label.md](bugs/saved-after-the-last-label.md): A replica vanished in a graceful restart, if its save ended after the last label
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
 - [two-pools-in-one-list.md](bugs/two-pools-in-one-list.md): With another pool's meta server in their list, clients and new nodes went over to it
+- [two-source-addresses.md](bugs/two-source-addresses.md): Removed objects were read again when two servers saw a node at different source addresses
 - [unacceptable-certificate-taken.md](bugs/unacceptable-certificate-taken.md): A server took up a certificate that nobody could accept
+- [unavailable-during-a-slow-remove.md](bugs/unavailable-during-a-slow-remove.md): Reads are unavailable during a remove that is only slow
 - [unavailable-just-after-an-eviction.md](bugs/unavailable-just-after-an-eviction.md): An object that had just been evicted was *unavailable*, and not a miss
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
 - [unmounted-drive-was-replaced.md](bugs/unmounted-drive-was-replaced.md): A held drive that was unmounted for a moment was given up
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
 - [unusable-certificate-taken-up.md](bugs/unusable-certificate-taken-up.md): A server took up a renewed certificate that could not work
+- [unwitnessed-remove-undone.md](bugs/unwitnessed-remove-undone.md): A wipe undid a remove that no node had witnessed
 - [up-and-token-overwrote-keys.md](bugs/up-and-token-overwrote-keys.md): `up` overwrote a key and a token, and `token -o` the pool's secret
 - [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
-- [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [views-in-lent-slabs.md](bugs/views-in-lent-slabs.md): Views in lent slabs keep a second namespace's puts out
+- [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [views-outgrew-the-label.md](bugs/views-outgrew-the-label.md): A rolling restart lost objects when its views outgrew a small drive's label
+- [views-passed-their-limit.md](bugs/views-passed-their-limit.md): Views that opened together passed the limit of 1,024
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
+- [waiting-behind-a-paused-node.md](bugs/waiting-behind-a-paused-node.md): Reads and views waited out their timeouts behind a paused node
+- [waiting-for-sqlite.md](bugs/waiting-for-sqlite.md): Waiting for SQLite's lock starved its holder
+- [waiting-reads-make-others-busy.md](bugs/waiting-reads-make-others-busy.md): Reads that wait for a dead owner make others busy
 - [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`
 - [walled-node-noticed-late.md](bugs/walled-node-noticed-late.md): A node whose port drops packets is given up after 16 s, not 5 to 10
 - [weights-changed-unseen.md](bugs/weights-changed-unseen.md): Weights can change where a connector cannot see it
+- [weights-named-in-part.md](bugs/weights-named-in-part.md): Two sets of weights could get one name
 - [weights-outside-the-folder.md](bugs/weights-outside-the-folder.md): Weights outside a model's folder were no part of its name
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
@@ -518,94 +622,5 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
 - [wrong-date-undoes-changes.md](bugs/wrong-date-undoes-changes.md): A wrong date at one start, and a restore, undo later changes
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
-- [never-computed-blocks-saved.md](bugs/never-computed-blocks-saved.md): vLLM's connector saved blocks that no step had computed
-- [decoder-saved-others-state.md](bugs/decoder-saved-others-state.md): A decoder saved a prefill engine's state under its own identity
-- [lmcache-stored-ahead-of-the-prefill.md](bugs/lmcache-stored-ahead-of-the-prefill.md): After a failed load, LMCache stored chunks that were not yet computed
-- [lmcache-ranks-shared-keys.md](bugs/lmcache-ranks-shared-keys.md): Ranks on two LMCache servers had the same keys
-- [lmcache-kernels-unnamed.md](bugs/lmcache-kernels-unnamed.md): Behind LMCache, the identity left out how pages are packed
-- [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
-- [lmcache-freed-a-request-twice.md](bugs/lmcache-freed-a-request-twice.md): Behind LMCache, a client that left during a load ended the engine
-- [beside-lmcache.md](bugs/beside-lmcache.md): With Rangewell's connector and LMCache's together, ordinary requests ended vLLM
-- [reset-fails-behind-lmcache.md](bugs/reset-fails-behind-lmcache.md): Behind LMCache, a reset or a pause of running requests often failed
-- [slow-name-kept-engines-away.md](bugs/slow-name-kept-engines-away.md): An engine never used a pool whose name was slow to resolve
-- [example-guessed-the-states-shape.md](bugs/example-guessed-the-states-shape.md): The transformers example crashed on Qwen2 and on MLA models
-- [views-passed-their-limit.md](bugs/views-passed-their-limit.md): Views that opened together passed the limit of 1,024
-- [lmcache-paused-server.md](bugs/lmcache-paused-server.md): A paused LMCache server stored pages that had gone to another tenant
-- [lmcache-stored-null-pages.md](bugs/lmcache-stored-null-pages.md): LMCache stored pages that had left a sliding window
-- [stop-token-shown.md](bugs/stop-token-shown.md): An answer of one token showed its stop token
-- [first-request-with-prompt-logprobs.md](bugs/first-request-with-prompt-logprobs.md): A first request with `prompt_logprobs` ended the engine
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start
 - [zone-shed-last-copies.md](bugs/zone-shed-last-copies.md): When a zone died, healthy nodes shed last copies
-- [drain-evicted-the-newest.md](bugs/drain-evicted-the-newest.md): A drain made the newest objects the first to be evicted
-- [rollback-undid-revocations.md](bugs/rollback-undid-revocations.md): `helm rollback` undid a revocation
-- [read-of-a-replaced-key-hung.md](bugs/read-of-a-replaced-key-hung.md): A whole read of a replaced key hung while no owner could answer
-- [client-forgot-meta-servers.md](bugs/client-forgot-meta-servers.md): A client forgot the meta servers that restarted
-- [key-files-not-followed.md](bugs/key-files-not-followed.md): A client did not follow its token file
-- [quota-calls-not-forwarded.md](bugs/quota-calls-not-forwarded.md): Quota calls and touches did not get round an unreachable meta server
-- [one-bad-certificate.md](bugs/one-bad-certificate.md): One server's expired certificate denied a share of all keys
-- [repeated-key-won-twice.md](bugs/repeated-key-won-twice.md): Two repeats of a key in `put_many` could both be true
-- [denied-after-taking-effect.md](bugs/denied-after-taking-effect.md): A change could end as denied after it had taken effect
-- [waiting-behind-a-paused-node.md](bugs/waiting-behind-a-paused-node.md): Reads and views waited out their timeouts behind a paused node
-- [sockets-for-good.md](bugs/sockets-for-good.md): After one refused mapping, a busy client never shared memory again
-- [down-stopped-another-pool.md](bugs/down-stopped-another-pool.md): `rangewell down` stopped the nodes of another pool
-- [attributes-emptied-a-pool.md](bugs/attributes-emptied-a-pool.md): One tenant's attributes emptied a pool
-- [drain-counted-a-node-just-cut-off.md](bugs/drain-counted-a-node-just-cut-off.md): A drain counted on a node that had just been cut off
-- [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
-- [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss
-- [named-by-its-draft.md](bugs/named-by-its-draft.md): A vLLM engine could be named by its draft model alone
-- [failure-taken-for-eviction.md](bugs/failure-taken-for-eviction.md): A lost replica was taken for an evicted one, and never rebuilt
-- [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed
-- [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
-- [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
-- [copies-counted-against-a-quota.md](bugs/copies-counted-against-a-quota.md): A drain destroyed what a namespace with a quota had on disk
-- [outgoing-replicas-not-counted.md](bugs/outgoing-replicas-not-counted.md): A restart evicted from a namespace within its quota, and another stayed at four times its own
-- [drain-filled-the-disk-records.md](bugs/drain-filled-the-disk-records.md): A drain evicted thousands from a drive that was five sixths empty
-- [experts-of-other-ranks.md](bugs/experts-of-other-ranks.md): Other data-parallel ranks' experts were no part of the weights' name
-- [restarted-hung-node-kept-out.md](bugs/restarted-hung-node-kept-out.md): A hung node that was restarted was kept out for 7 s
-- [three-blocks-for-just-over-one.md](bugs/three-blocks-for-just-over-one.md): The room for copies ignored that 4,097 bytes take three blocks
-- [replace-returns-early.md](bugs/replace-returns-early.md): `init --replace` returns while old objects are still read
-- [drain-overwrote-a-full-drive.md](bugs/drain-overwrote-a-full-drive.md): A drain overwrote a full drive beside an empty one
-- [buffers-taken-for-records.md](bugs/buffers-taken-for-records.md): A node with a disk kept the memory that it had set aside for tiny objects
-- [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room
-- [put-after-reads-evicted.md](bugs/put-after-reads-evicted.md): After reads, one put evicted beside an idle drive
-- [search-for-saved-replicas-gave-up.md](bugs/search-for-saved-replicas-gave-up.md): A put evicted beside replicas that a drive had already
-- [demoted-to-a-dead-drive.md](bugs/demoted-to-a-dead-drive.md): Objects in use left memory for their copies on a dead drive
-- [drain-forgot-a-left-out-drive.md](bugs/drain-forgot-a-left-out-drive.md): A drain said "empty" while one of its node's drives was left out
-- [reads-took-objects-off-a-drive.md](bugs/reads-took-objects-off-a-drive.md): Reads alone took labelled objects off a full drive
-- [quotas-off-after-a-wipe.md](bugs/quotas-off-after-a-wipe.md): No quota is enforced after a wipe while a meta server is gone
-- [no-copies-onto-empty-drives.md](bugs/no-copies-onto-empty-drives.md): Repairs and drains stopped, though the drives were nearly empty
-- [copies-took-all-that-was-saved.md](bugs/copies-took-all-that-was-saved.md): A put beside a drain evicted an object that had not been saved yet
-- [promotion-overwrote-the-drive.md](bugs/promotion-overwrote-the-drive.md): Reads alone evicted objects from a full drive
-- [busy-relay-cost-last-copies.md](bugs/busy-relay-cost-last-copies.md): A relay that was being read made puts evict last copies
-- [keeper-with-a-failed-drive.md](bugs/keeper-with-a-failed-drive.md): Last sound copies were shed for a keeper whose drive had failed
-- [keeper-cut-off-from-the-meta-servers.md](bugs/keeper-cut-off-from-the-meta-servers.md): A repair took the spare of a keeper that was cut off from the meta servers
-- [attributes-never-reached-the-disk.md](bugs/attributes-never-reached-the-disk.md): Objects with attributes were evicted beside an empty drive
-- [successor-told-too-soon.md](bugs/successor-told-too-soon.md): A namespace at its quota lost a replica when holders changed twice
-- [evicted-in-the-log-but-served.md](bugs/evicted-in-the-log-but-served.md): The replica log said "evicted" of replicas that stayed
-- [sound-disk-emptied.md](bugs/sound-disk-emptied.md): A sound disk was emptied beside kept memory, or beside an older disk
-- [disk-known-by-a-counter.md](bugs/disk-known-by-a-counter.md): Kept memory took one disk for another, and removed objects returned
-- [labels-in-reverse.md](bugs/labels-in-reverse.md): Two labels were written in reverse, and a stop took 10 s
-- [moved-before-a-label.md](bugs/moved-before-a-label.md): A crash lost labelled objects that had just been carried on
-- [failed-read-taken-for-damage.md](bugs/failed-read-taken-for-damage.md): A read that failed or stalled was taken for damage, or for a blank drive
-- [held-drive-beside-drains-and-outages.md](bugs/held-drive-beside-drains-and-outages.md): A drive that came back stopped a pool without a ledger, and a drain left a held one behind
-- [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart
-- [read-objects-overwritten.md](bugs/read-objects-overwritten.md): Objects that had been read were overwritten on an idle drive, or after a restart
-- [small-drive-rewrote-itself.md](bugs/small-drive-rewrote-itself.md): A small drive rewrote itself until its budget was spent, and each start renewed that
-- [less-memory-dropped-the-newest.md](bugs/less-memory-dropped-the-newest.md): A restart with less memory dropped the newest objects
-- [bad-drive-kept-its-node-down.md](bugs/bad-drive-kept-its-node-down.md): One stalled or rotten drive kept its node from starting
-- [stop-needed-memory-twice.md](bugs/stop-needed-memory-twice.md): SIGTERM took more memory than a node's limit
-- [stop-ran-out-of-descriptors.md](bugs/stop-ran-out-of-descriptors.md): SIGTERM ran out of descriptors, and kept nothing
-- [old-copy-beside-its-disk.md](bugs/old-copy-beside-its-disk.md): An old copy of a disk cost its original's objects
-- [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail
-- [acknowledgement-skipped.md](bugs/acknowledgement-skipped.md): A node that waited for room left bytes unacknowledged
-- [memory-for-disks.md](bugs/memory-for-disks.md): The check of `--memory` ignored what disks need
-- [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind
-- [takeover-read-all-logs.md](bugs/takeover-read-all-logs.md): A takeover in a large pool stalled on one page of the ledger
-- [a-wrong-ledger-took-the-pool.md](bugs/a-wrong-ledger-took-the-pool.md): A server with an empty ledger took the pool over during an outage
-- [engine-test-timed-out.md](bugs/engine-test-timed-out.md): An engine's test timed out in CI
-- [forgotten-node-after-a-wipe.md](bugs/forgotten-node-after-a-wipe.md): What a tester found after wiping the ledger
-- [no-wait-for-a-restarted-holders-lease.md](bugs/no-wait-for-a-restarted-holders-lease.md): A read gave up on a restarted holder during a takeover
-- [one-servers-lost-ledger-ended-calls.md](bugs/one-servers-lost-ledger-ended-calls.md): One server's lost ledger ended calls
-- [shards-moved-back-too-soon.md](bugs/shards-moved-back-too-soon.md): Shards moved back before the waiting puts had been served
-- [waiting-for-sqlite.md](bugs/waiting-for-sqlite.md): Waiting for SQLite's lock starved its holder
-- [weights-named-in-part.md](bugs/weights-named-in-part.md): Two sets of weights could get one name

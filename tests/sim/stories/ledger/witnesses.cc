@@ -428,5 +428,22 @@ TEST_P(Witnesses, WithoutThatServerTheDiskIsHeld) {
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
+// A known issue.
+TEST_P(Witnesses, ButASecondWipeStillCountsTheRecalledChangesAsMissed) {
+  Begin({.nodes = 6, .metas = 1, .shards = 1});
+  PutBoth(6);
+  MakeAbsent(sim->nodes()[5]);
+  LogTombstones(62);
+  sim->Resume(sim->nodes()[5]);
+  sim->RunFor(5s);
+  MakeAbsent(first());
+  for (const char* key : {"removed", "one more"}) {
+    ASSERT_TRUE(Remove(key).ok());
+    GoBackTo({});
+  }
+  Return();
+  EXPECT_FALSE(ServesTheOtherKey());
+}
+
 }  // namespace
 }  // namespace rangewell::sim
