@@ -6,12 +6,17 @@ A fixer, which was a model, ran `make test-planted` and wrote the tests named he
 
 | Run | Commit | What ran | Outcome |
 | --- | --- | --- | --- |
-| 1 | `c08c5657` | All but three bugs in headers. It was stopped after 6 minutes, since slow cases held its jobs | 37 caught. The tree with no bug had no verdict |
+| 1 | `c08c5657` | All but three bugs in headers. It was stopped after 5 minutes, since slow cases held its jobs | 37 caught. The tree with no bug had no verdict |
 | 2 | `c08c5657` | The rest but the answer about an old entry, with only each story's first seed, 40 seeds and five suites of unit tests | 154 caught, and 30 not |
 | 3 | `9d9e76cd`, with the first new tests | The three in headers, and no bug | 3 caught. [Seed 312](#seed-312) failed with no bug |
 | 4 | `d9c1c851`, with more | Those with no known catcher | It did not start, since two bugs had ceased to fit. A second try was stopped for the next run, with 9 of 29 caught and none missed |
+| 5 | `e4f38676` | All 247, to the end, in 23 minutes | **244 caught, and 3 missed.** The tree with no bug passed |
 
-Of the 30, 10 were caught by a later seed of a story, and 10 by a unit test that the runner had left out. The other 10 passed on every seed of the stories that were meant for them.
+Run 5 missed the answer about an old entry, and recalled tombstones that are dated anew. The third was the needless repair, which a story caught and the benchmarks' checker did not.
+Those three tests were then mended, and seven more bugs were planted. Each of the ten was linked into a program by itself and failed its test, but not through `plant.py`.
+**The whole run has therefore never passed,** and it has not seen the later changes to puts, drives and repairs.
+
+Of run 2's 30, 9 were caught by a later seed of a story, and 11 by a unit test that the runner had left out. The other 10 passed on every seed of the stories that were meant for them.
 They were not put to all the other tests, so some may have been caught there by chance.
 
 ## What had become weaker
@@ -35,9 +40,10 @@ The second and the last check the log, and not an answer to a client.
 Its first form paused a holder for 1.9 s. Within the hour a fix had puts give such a holder up sooner, and the bug was missed again. It now waits only for the lost version.
 
 **A new fix hid another at once.** Since nodes keep a batch that a new mark lacks, the story of a batch that is loaded at a takeover passed without that load. `SoItDoesIfEveryWitnessHasStartedSinceThatOwner` does not.
+By reading, the kept batch also hid the recalled tombstones' new date. Their story now checks that date in the log.
 
 **The benchmarks' checker** had nothing to find in 2 of 37 runs with the needless repair. The owner wanted 104 repairs, and made none in up to 15 s. Those pools had ended with 112 objects, against 111 in the three others that were looked at.
-We guess that no spare could be taken, but did not trace it. A longer wait did not help, so the servers now restart twice.
+We guess that no spare could be taken, but did not trace it. A longer wait did not help, so the servers now restart twice. The checker then found the bug in 10 runs of 10, and nothing in 10 without it.
 
 ## Seed 312
 
