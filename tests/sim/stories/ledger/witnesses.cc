@@ -433,7 +433,8 @@ TEST_P(Witnesses, ButASecondWipeStillCountsTheRecalledChangesAsMissed) {
   Begin({.nodes = 6, .metas = 1, .shards = 1});
   PutBoth(6);
   MakeAbsent(sim->nodes()[5]);
-  LogTombstones(62);
+  const bool many = GetParam() % 2 == 0;
+  LogTombstones(many ? 62 : 10);
   sim->Resume(sim->nodes()[5]);
   sim->RunFor(5s);
   MakeAbsent(first());
@@ -442,7 +443,7 @@ TEST_P(Witnesses, ButASecondWipeStillCountsTheRecalledChangesAsMissed) {
     GoBackTo({});
   }
   Return();
-  EXPECT_FALSE(ServesTheOtherKey());
+  EXPECT_EQ(ServesTheOtherKey(), !many);
 }
 
 }  // namespace
