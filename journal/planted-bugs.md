@@ -14,7 +14,7 @@ A fixer, which was a model, ran `make test-planted` and wrote the tests named he
 
 Run 5 missed the answer about an old entry, and recalled tombstones that are dated anew. The third was the needless repair, which a story caught and the benchmarks' checker did not.
 Those three tests were then mended, and seven more bugs were planted. Each of the ten was linked into a program by itself and failed its test, but not through `plant.py`.
-**The whole run has therefore never passed,** and it has not seen the later changes to puts, drives and repairs.
+**The whole run has therefore never passed,** and it has not seen the later changes to puts, drives and repairs. Two bugs of drives were refitted to those, and have not been run since.
 
 Of run 2's 30, 9 were caught by a later seed of a story, and 11 by a unit test that the runner had left out. The other 10 passed on every seed of the stories that were meant for them.
 They were not put to all the other tests, so some may have been caught there by chance.

@@ -1507,8 +1507,8 @@ BUGS = [
     Bug(
         "disks: a stalled one is probed only at its slow block",
         "src/storage/disk/disk_log_reads.cc",
-        "(segment + 1) % segments_begun_",
-        "segment",
+        "Scramble(number) % segments_begun_",
+        "0",
     ),
     Bug(
         "disks: saves to a hung one keep others from beginning",
