@@ -8,7 +8,7 @@ tables:
   kestrel:
     targets:
       - name: "`kestrel`"
-        results: kestrel-0f8670ea.jsonl
+        results: kestrel-e8f6672b.jsonl
         figures:
           - [p99 (ms), p99_ms, ≤ 17]
           - [p99 after the kill (ms), fault_p99_ms, ≤ 17]
@@ -23,7 +23,7 @@ tables:
     title: "`kestrel`"
     columns: {p50 (ms): p50_ms, p99 (ms): p99_ms, Failed reads: failures, Put p50 (ms): put_p50_ms}
     rows:
-      - {name: This release, results: kestrel-0f8670ea.jsonl}
+      - {name: This release, results: kestrel-e8f6672b.jsonl}
       - {name: Last release, results: kestrel-a42bcae.jsonl}
       - {name: Baseline, results: kestrel-955996b.jsonl}
 
@@ -31,7 +31,8 @@ tables:
     title: "`full`"
     columns: &costs {Reads/s: reads_per_s, p99 (ms): p99_ms, CPU (s/GB): cpu_s_per_gb}
     rows:
-      - {name: This release, results: full-0f8670ea.jsonl}
+      - {name: This release, results: full-e8f6672b.jsonl}
+      - {name: Before its last fixes, results: full-0f8670ea.jsonl}
       - {name: Last release, results: full-a42bcae.jsonl}
       - {name: Floor, results: full-0f8670ea.jsonl, system: floor}
       - {name: Redis, results: full-peers-0f8670ea.jsonl, system: redis}

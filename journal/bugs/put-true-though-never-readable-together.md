@@ -10,5 +10,6 @@
 The limit of 50 ms and the checker's allowance are both gone. Nodes of `217af9ec` know the order, `CONFIRM`. A meta server of that release keeps the bug for its own shards.
 
 **The cost.** Each such put takes one more round trip between the owner and its nodes, and two more messages for each replica. An earlier fixer had dropped this fix for that reason.
+With [all the fixes together](../costs-since-217af9ec.md), the p50 of `kestrel`'s puts rose by 0.3 and 1.3 ms from about 27 in two runs, and by 7.5 ms in one on a busy host. Their p99 rose by 2.7, 3.9 and 19 ms. In `slice` the cost is lost in the noise.
 
 **The test.** `APutReplacesAHolderThatDiesJustBeforeTheOtherCommits`. Before the fix, the same steps left one replica on all 8 seeds. The bug is planted.
