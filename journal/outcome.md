@@ -185,3 +185,17 @@ The first eight groups of testers, 23 models in all, reported 131 finds, and eac
 | Made by a fix, and now fixed | Removed objects that returned after [a repair of the log](bugs/repair-did-not-wait-for-running-witnesses.md) or [beside a clone](bugs/clone-before-the-logs.md); [a quota that crashed nodes](bugs/lowered-quota-crashed-diskless-nodes.md); [a library that crashed older programs](bugs/library-upgrade-crashed-programs.md) |
 | Fixes that were undone | [Tighter quotas](bugs/tighter-quotas-evicted.md); [replica sets that never grow](bugs/needless-repairs.md) |
 | Fixed in part | [Two pools with one id](bugs/new-pool-takes-a-live-pools-id.md); [a drive that makes its node hold everything](bugs/returning-drive-holds-the-whole-node.md); [a mapped model that is written to](bugs/mapped-file-written-unseen.md); [a node paused in a commit](bugs/paused-in-a-commit.md); [a clear's count](bugs/clear-counts-too-few.md) |
+
+## The last fixes and runs
+
+Most verdicts above are of `c08c5657`. Since then 4.14 was tried and narrowed, 3.10 and 3.12 were narrowed, and 2.17 and part of 4.15 got tests. Seven more testers, all models, reported 26 finds, of which ten came with a fix or were widened by one.
+
+| Run | Code | Outcome |
+| --- | --- | --- |
+| 150,000 new seeds of five kinds | `e8f6672b` | 7 failed, and none is traced. 25610255: a drain dropped a replica just after another was found damaged. 10632877: a hold with a sound ledger. 616523: a put gave up. 10618996, 10636204, 25610854, 40620833: needless repairs |
+| A new tester's record, 208,477 calls | `74050e71` | Three flags, all the checker's own errors. Many promises were not judged |
+| [Planted bugs](planted-bugs.md) | `e4f38676` | 244 of 247 caught |
+| Fuzzing, a million inputs for each of 14 targets | `c08c5657` | Passed |
+| The scripts' variants, earlier losses and stored data | `c08c5657` | No harm. A copy of 3.6's with `forget witnesses` read all 60. `--hosts` was given no addresses, the long pause gave no verdict, and the wrong pool's script does not reach its case |
+| CI | `74050e71` | Failed in four stages. A fix was then undone, and a test of access now waits for the pool to serve, which nobody else has checked. No full run followed |
+| The audit, the long run of the model, and the list's 54 scripts | | Not run after the last fixes |

@@ -16,3 +16,5 @@ A move whose *write* fails is now due again after the drive's rest. On a drive w
 A tester of the fixes, a model, had all reads of a full drive fail for 2 s, and **lost 996 of 1,112 objects, against 31 before the fix.** Each failed move wrote zeros, which brought the next move due, and nothing rested the drive any more. I had thought of that case, and wrongly guessed that only puts would advance the log.
 
 Two unreadable moves within 10 s now rest the drive. Neither is tried again, or two bad blocks would rest it over and over. `MovesWhoseReadsAllFailDoNotOverwriteTheDrive` failed before that.
+
+**Still open.** The last tester, a model, lost 205 to 224 of 380 new objects to two bad sectors, as many as before any fix. Sound moves between them do not reset the count. It has no test.

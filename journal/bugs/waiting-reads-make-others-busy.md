@@ -6,10 +6,6 @@
 
 **The cause.** `Admission` counts every read in flight. A crowd's reads of a missing key waited for the takeover and timed out, which looks like a queue that hardly moves.
 
-**The fix.** A read that waits for a lookup stops counting, as one that waits for silent holders does. That takes 0.5 s, or half its timeout, in which the key's owner is silent to this client or puts the lookup off.
+**Open.** A fix, which is the patch beside this file, was undone: with it, `test_a_refused_read_waits_for_no_other_thread_or_task` timed out under both sanitizers. Reads that wait for a lookup should not count against one that has its placement.
 
-**The option not taken.** Any read whose lookup takes that long could stop counting. But an overloaded meta server would then get no relief. Such a server keeps answering other lookups, so it is not silent.
-
-**The cost.** One more callback with each lookup. A read with a cached placement is not touched.
-
-**The tests.** `ACachedReadIsNotBusyBesideManyThatWaitForADeadOwner` and `NorIsItAtAnyMomentOfATakeover`. Both fail on all 8 seeds without the fix.
+**The test.** `ACachedReadIsStillBusyBesideManyThatWaitForADeadOwner` shows it.

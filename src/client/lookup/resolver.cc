@@ -13,7 +13,7 @@ constexpr int kMaxManifestDoublings = 3;
 constexpr Duration kRefusalTimeout = 250ms;
 constexpr Duration kAskAroundEvery = 125ms;
 constexpr Duration kSpreadTimeout = 500ms;
-// Long enough for a node's stream to open again. The caller can recompute, so it waits no longer.
+// Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
 constexpr Duration kWaitOutUnavailableFor = 100ms;
 
 bool IsSilent(const wire::Caller* server, Time now) {
@@ -90,16 +90,7 @@ void Resolver::Join(Request request) {
   Search& search = entry->second;
   search.fail_fast = request.fail_fast;
   search.waiters.push_back({std::move(request), batcher_.flushes() != search.flushes_before});
-  added ? StartRound(*entry) : TellIfStranded(search, search.waiters.back().request);
-}
-
-// An owner that is only behind keeps answering other lookups, and puts none off.
-void Resolver::TellIfStranded(const Search& search, Request& request) {
-  if (!request.on_stranded) return;
-  const Duration patience = StrandedAfter(request.deadline - request.began);
-  if (search.put_off_until >= request.began + patience ||
-      (search.owner != nullptr && search.owner->silent_since() <= loop_.Now() - patience))
-    request.reply_on->Post(std::exchange(request.on_stranded, nullptr));
+  if (added) StartRound(*entry);
 }
 
 void Resolver::StartRound(Entry& entry) {
@@ -135,7 +126,6 @@ void Resolver::StartRound(Entry& entry) {
 // If the map has the owner `alone`, another server may have joined since.
 void Resolver::Hedge(Entry& entry, bool alone) {
   Search& search = entry.second;
-  for (Waiter& waiter : search.waiters) TellIfStranded(search, waiter.request);
   if (alone) {
     const Router::Route route = router_.RouteFor(entry.first);
     if (route.owner != search.owner || route.standby != nullptr) return StartRound(entry);
@@ -152,7 +142,6 @@ void Resolver::Hedge(Entry& entry, bool alone) {
 // A silent server makes the round last. Meanwhile a server that has no index can ask the nodes, and have
 // their answer for the next time. Such lookups do not prolong the round.
 void Resolver::AskAround(Entry& entry) {
-  for (Waiter& waiter : entry.second.waiters) TellIfStranded(entry.second, waiter.request);
   const Time now = loop_.Now();
   const auto silent = [&](const wire::Caller* server) { return IsSilent(server, now); };
   const Router::Route route = router_.RouteFor(entry.first);
@@ -371,9 +360,7 @@ void Resolver::RetryLater(Entry& entry, const std::string& reason) {
   // With an outdated map it may only have asked the wrong servers.
   if (search.fail_fast && !router_.map_outdated()) return Settle(entry, Status(Code::kUnavailable, reason));
   Time when = loop_.Now() + search.backoff.Next(loop_);
-  if (loop_.Now() < search.asked + LookupBatcher::kTimeout) search.put_off_until = when;
   std::erase_if(search.waiters, [&](Waiter& waiter) {
-    TellIfStranded(search, waiter.request);
     if (waiter.request.deadline > when) return false;
     Reply(waiter.request, Status(Code::kUnavailable, reason));
     return true;

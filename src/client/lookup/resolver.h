@@ -15,11 +15,6 @@ inline Status HoldersDown() { return {Code::kUnavailable, "every node that holds
 // The miss of a key whose put is under way.
 inline Status BeingPut() { return {Code::kMiss, "it is still being written"}; }
 
-// For how long a call bears a silence before it counts as waiting for a fault to end. A server that is
-// overloaded or short of processors is seldom silent for this long.
-inline constexpr Duration kStrandedAfter = 500ms;
-inline Duration StrandedAfter(Duration timeout) { return std::min(kStrandedAfter, timeout / 2); }
-
 // The public calls may be made on any loop. The work is done on the first.
 class Resolver {
  public:
@@ -34,8 +29,6 @@ class Resolver {
     // The caller will ask no node, so the placement must be of a version that had not been removed when the
     // call began. It is `fresh` too.
     bool certain = false;
-    // Called at most once, on `reply_on`, if it waits for the owner to recover and not for its turn.
-    io::Callback on_stranded = {};
   };
 
   Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies);
@@ -67,7 +60,6 @@ class Resolver {
     uint64_t round = 0;
     uint64_t flushes_before = 0;
     Time asked;
-    Time put_off_until = kLongAgo;  // By a round that ended without an outcome, and not by a timeout.
     int unanswered = 0;
     int silences = 0;  // Of its holders, when asked for the manifest.
     wire::Caller* owner = nullptr;
@@ -91,7 +83,6 @@ class Resolver {
   void Hedge(Entry& entry, bool alone);
   void AskStandby(Entry& entry);
   void AskAround(Entry& entry);
-  void TellIfStranded(const Search& search, Request& request);
   void GiveUpIfAllSilent(Entry& entry);
   void Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer);
   PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,

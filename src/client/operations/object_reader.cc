@@ -54,8 +54,7 @@ Resolver::Request ObjectReader::LookupRequest(bool fresh, bool certain) {
           &loop_,
           lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); }),
           options_.fail_fast,
-          certain_,
-          lifetime_.Guard([this] { options_.on_stranded(); })};
+          certain_};
 }
 
 void ObjectReader::LookUpAgainAfter(Duration pause) {

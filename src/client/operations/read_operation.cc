@@ -10,6 +10,8 @@ constexpr size_t kMaxObjectsAtOnce = 32;
 constexpr size_t kMaxPiecesAtOnce = kMaxExtentsPerRequest;
 // Objects that end one by one would otherwise each wait for a lookup of its own, with a message of its own.
 constexpr size_t kObjectsPerPrefetch = 128;
+// A node that is overloaded or short of processors is seldom silent for this long.
+constexpr Duration kStrandedAfter = 500ms;
 
 }  // namespace
 
@@ -71,7 +73,7 @@ void ReadOperation::Fail(const Status& why) {
 
 // A silent node counts as down only after seconds.
 Time ReadOperation::CheckProgress() {
-  const Duration patience = StrandedAfter(call_->deadline() - ticket_.issued);
+  const Duration patience = std::min(kStrandedAfter, (call_->deadline() - ticket_.issued) / 2);
   Duration longest{};
   for (auto& reader : readers_) {
     const Duration silence = reader->Silence();

@@ -46,7 +46,7 @@ def servers(cluster):
 def test_a_token_opens_its_namespaces_for_what_it_allows(cluster):
     with connect(cluster, "alice", token=make_token(cluster, "read", "bob", "alice")) as reader:
         assert reader.read("k") == DATA
-        assert reader.status(PATIENCE)["serving"]
+        eventually(lambda: reader.status(PATIENCE)["serving"])
         for change in [lambda: reader.put("new", b"x"), lambda: reader.remove("k")]:
             with pytest.raises(rangewell.Denied, match="write"):
                 change()

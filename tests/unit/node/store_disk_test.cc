@@ -118,6 +118,12 @@ class StoreWithDisk : public testing::Test {
     }
   }
 
+  void RunPostsOfStalled() {
+    for (size_t i = 0; i < stalled_->pending.size(); ++i) {
+      if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
+    }
+  }
+
   // As DiskLabels does, four times a second.
   void Tick(int times) {
     for (; times > 0; --times, RunDrives()) {
@@ -809,9 +815,7 @@ TEST_F(StoreWithDisk, LargeObjectsGoToTheOtherDriveWhileOnesWritesHang) {
   stalled_ = drives_[1];
   while (puts_ < 20) {
     Put(2 * kMiB);
-    for (size_t i = 0; i < stalled_->pending.size(); ++i) {
-      if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
-    }
+    RunPostsOfStalled();
     Tick(12);
   }
   EXPECT_LE(store_->stats().evictions, 1);  // The one that hangs.
@@ -831,9 +835,7 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
     Label();
     cause_ = Arrival::kRepair;
     for (int tries = 0; tries < 300; ++tries, Tick(4)) {
-      for (size_t i = 0; hangs && i < stalled_->pending.size(); ++i) {
-        if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
-      }
+      if (hangs) RunPostsOfStalled();
       if (tries < 10) continue;  // Until the node has noticed.
       const Version next = VersionFor(puts_);
       store_->OfferForRepair(next, kSize);
