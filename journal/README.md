@@ -352,6 +352,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [late-witness-emptied-held-shards.md](bugs/late-witness-emptied-held-shards.md): A witness that came after the repair made held nodes drop their shards
 - [late-witness-taken-for-a-fork.md](bugs/late-witness-taken-for-a-fork.md): After a plain wipe, every object was held until an operator acted
 - [leads-evicted-the-young.md](bugs/leads-evicted-the-young.md): After touches, a full pool evicted its newest objects first
+- [leases-end-while-a-pool-is-founded-again.md](bugs/leases-end-while-a-pool-is-founded-again.md): Leases that outlast an outage of the ledger can end as it comes back empty
 - [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
 - [left-out-drive-undoes-a-new-pools-changes.md](bugs/left-out-drive-undoes-a-new-pools-changes.md): A drive that is left out beside an empty ledger undoes removes and replacements
 - [leftovers-kept-puts-out.md](bugs/leftovers-kept-puts-out.md): After `init --replace`, puts were refused until every old record had been deleted
@@ -551,6 +552,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [split-gguf-named-by-one-shard.md](bugs/split-gguf-named-by-one-shard.md): A split GGUF was named by one of its shards
 - [stale-claim.md](bugs/stale-claim.md): A replaced server claimed its old shards in a new pool, and their objects were dropped
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
+- [stale-holder-tells-of-a-mended-loss.md](bugs/stale-holder-tells-of-a-mended-loss.md): A holder that was away tells a new owner of a loss that had been made good
 - [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
 - [stalled-log-freezes-a-node.md](bugs/stalled-log-freezes-a-node.md): A stalled reader of the log froze a server

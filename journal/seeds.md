@@ -191,3 +191,21 @@ That is 6 of 46,600. One more batch hung on its first seed, 20310000, which pass
 | 50000864, 50001192 | The same | The excuse for a lost `init --replace` had been deleted |
 | 50000204, 50000834, 50001419 | An exception | The checks missed events of replicas that a held drive also had. Mended |
 | 50000068 | A put fails after the faults | A fault outlasted the run's patience, and was not over. Mended |
+
+## Seven of 150,000 at e8f6672b
+
+A fixer, a model, replayed them at that commit, all but 616523 with prints. None lost an object or gave wrong bytes. No check was changed.
+
+| Seed | The check says | Cause |
+| --- | --- | --- |
+| 25610255 | A replica was dropped for no reason | The check's fault, as below |
+| 10632877 | A node holds replicas, though the ledger is sound | The check's excuse ran out before any server could see the wipe. The hold is the known one, but [why the leases ended is new, and open](bugs/leases-end-while-a-pool-is-founded-again.md) |
+| 616523 | A put fails after the faults | [Known](bugs/evicted-during-its-commit.md). Both replicas were evicted during its commit, and the shard went back to a restarted server 0.4 s later |
+| 10618996 | A needless repair | [Known](bugs/needless-repairs.md#still-open). A replaced holder returned to a new owner after two sheds, and went away again |
+| 25610854 | The same | [Known](bugs/needless-repairs.md#still-open). A crash brought back the set that a disk had. That now has a story |
+| 10636204 | The same | [New, and open](bugs/stale-holder-tells-of-a-mended-loss.md) |
+| 40620833 | The same | [New, and fixed](bugs/needless-repairs.md#a-drain-that-is-cancelled-and-begins-again) |
+
+In 25610255 the owner ordered the drop at 15.750 s, and the other holder found its damage at 15.770. The owner heard of that at 15.782, and ordered a repair. The drop came at 15.785, and left the drain's sound copy.
+The check excuses damage that crosses the order. But it takes the last message that the draining node has read for that order, and here that was one of 15.783.
+`DamageThatIsFoundAfterItsNodeHasAnsweredADrainsRollCallIsMadeGood` shows such a drop, and the repair. The first guess, that the node had dropped in spite of a no, was wrong: a roll call needs every yes.

@@ -46,11 +46,22 @@ Another fixer, a model, read the seeds that still failed. Each rule was then swi
 
 Unlike the fix that was undone, the first two let a set grow again after an eviction that was only inferred.
 
+## A drain that is cancelled, and begins again
+
+A fixer, a model, traced seed 40620833 of `e8f6672b` with prints of the replica set. An object had shed its spare, and its shard had changed hands. Its only holder's drain was cancelled while the copy was on its way.
+The copy's node had shown no set, so the new owner took it for a member that the set had lost by mistake. The set grew to two, and the next drain made a second copy.
+
+**The fix.** The owner notes the size of the set that it sends with a repair, as if the node had shown it. The node's next inventory would say the same. It takes no memory and no message.
+
+**The test.** `ForADrainThatIsCancelledAsTheCopyIsMadeAndBeginsAgain` fails on all 4 seeds without the fix. With it, the seed passes at `e8f6672b`.
+
 ## Still open
 
 A replaced holder that returns to a new owner still makes the set grow, since only the old one had the report. `ButThereStillIsOneIfThatHolderMeetsANewOwner` shows it.
 
-An eviction that no live process knows of looks exactly like a loss. A crash likewise brings back the set that a disk has. `ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction` shows the first. These were rejected on paper:
+If only [a holder that was away](stale-holder-tells-of-a-mended-loss.md) is left to tell a new owner, a loss is made good twice.
+
+An eviction that no live process knows of looks exactly like a loss. A crash likewise brings back the set that a disk has. `ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction` and `ButThereStillIsOneAfterACrashOfThatNode` show these. These were rejected on paper:
 
 | Option | Why not |
 | --- | --- |

@@ -45,7 +45,7 @@ struct Copy {
   bool vacating = false;       // Its node is draining, and has been told to drop it.
   bool opening = false;        // A relay whose order waits for the standby, or is on its way.
   bool item_asked = false;     // See NodeReports::AskAbout.
-  uint8_t set_size = 0;        // Of the largest replica set that its node has shown, if any.
+  uint8_t set_size = 0;        // Of the largest replica set that its node has shown or got with a repair.
   uint16_t depth = 0;          // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   NodeId keeper = 0;        // Of a spare.

@@ -252,6 +252,9 @@ void Reconciler::OrderRepair(Entry& entry, NodeId target) {
     services_.stats.repairs += made ? 1 : 0;
     Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
   };
+  // A copy that proves needless, as when a drain is cancelled, must not pass for a lost member.
+  uint8_t& set_size = entry.AddCopyOn(target).set_size;
+  set_size = std::max(set_size, static_cast<uint8_t>(entry.replica_set.size()));
   catalog_.OrderCopy(entry, target, Copy::kOrdered, std::move(order), std::move(answered));
 }
 

@@ -95,6 +95,53 @@ TEST_P(NoRepair, ForADrainWhoseOwnerDiesAsTheCopyIsMade) {
   EXPECT_EQ(draining.node->stats().replicas, 0U);
 }
 
+// The new owner has had no report of the eviction.
+TEST_P(NoRepair, ForADrainThatIsCancelledAsTheCopyIsMadeAndBeginsAgain) {
+  Begin();
+  Put("k");
+  Evict(*Holders("k")[0]);
+  sim->RunFor(2s);
+  RestartMetas();
+  sim->RunFor(15s);
+  Program& draining = *Holders("k").at(0);
+  for (const Program& node : sim->nodes()) {
+    if (&node != &draining) Slow(node.id(), draining.id(), 400ms);
+  }
+  sim->Drain(0, draining, 1s, [](const Status&) {});
+  Until([&] { return draining.node->stats().draining; });
+  sim->RunFor(150ms);
+  sim->CancelDrain(0, draining, 20s);
+  Until([&] { return !draining.node->stats().draining; });
+  ASSERT_EQ(Holders("k").size(), 1U);
+  Until([&] { return Holders("k").size() == 2; });
+  Heal();
+  sim->RunFor(2s);
+  ASSERT_FALSE(draining.node->stats().draining);
+  ASSERT_EQ(Holders("k").size(), 2U);
+  sim->Drain(0, draining, 20s, [](const Status&) {});
+  ExpectNoMoreRepairs();
+  EXPECT_EQ(draining.node->stats().replicas, 0U);
+}
+
+// A known issue. Only the old owner and the later holders knew that the dead one had been replaced.
+TEST_P(NoRepair, ButThereStillIsOneIfOnlyAHolderThatWasAwayIsLeftToTellANewOwner) {
+  Begin();
+  Put("k", /*replicas=*/3);
+  const std::vector<Program*> holders = Holders("k");
+  sim->Kill(*holders[0]);
+  MakeAbsent(*holders[1]);
+  ASSERT_EQ(Holders("k").size(), 4U);
+  for (Program* holder : Holders("k")) {
+    if (holder != holders[1]) Evict(*holder);
+  }
+  sim->RunFor(2s);
+  RestartMetas();
+  repaired.clear();
+  sim->Resume(*holders[1]);
+  sim->RunFor(20s);
+  EXPECT_EQ(repaired.size(), 1U);
+}
+
 TEST_P(NoRepair, WhenOneHolderEndsItsHoldJustBeforeTheOther) {
   Begin();
   Put("k");
@@ -155,6 +202,18 @@ TEST_P(NoRepair, AfterARestartOfANodeThatHasTheOtherReplicaOnItsDisk) {
   RestartMetas();
   sim->Resume(sim->nodes()[0]);
   ExpectNoMoreRepairs();
+}
+
+// A known issue. Only kept memory has the set that has shrunk.
+TEST_P(NoRepair, ButThereStillIsOneAfterACrashOfThatNode) {
+  BeginWithAReplicaOnDisk();
+  Evict(sim->nodes()[1]);
+  ASSERT_EQ(Holders("k").size(), 1U);
+  sim->RunFor(7s);
+  RestartMetas();
+  for (Program& node : sim->nodes()) Restart(node);
+  sim->RunFor(30s);
+  EXPECT_TRUE(repaired.contains(Latest("k").version));
 }
 
 TEST_P(NoRepair, NorDoesAReplicaReturnThatWasFoundDamagedAfterItsDisksLastLabel) {
