@@ -17,4 +17,21 @@ A tester of the fixes, a model, had all reads of a full drive fail for 2 s, and 
 
 Two unreadable moves within 10 s now rest the drive. Neither is tried again, or two bad blocks would rest it over and over. `MovesWhoseReadsAllFailDoNotOverwriteTheDrive` failed before that.
 
-**Still open.** The last tester, a model, lost 205 to 224 of 380 new objects to two bad sectors, as many as before any fix. Sound moves between them do not reset the count. It has no test.
+## What that broke
+
+A third tester, a model, lost 205 to 224 of 380 new objects to two bad sectors, as many as before any fix. The count could not tell two bad blocks from a drive that fails.
+
+**The fix.** From the second unreadable move within 10 s, the log reads as many bytes half a drive away. The drive rests only if that fails too.
+
+| The testers' scripts | Before | After |
+| --- | --- | --- |
+| Two bad sectors: misses of 380 new objects | 216 | 0 |
+| Six, under neighbours in the order of moves | Not run | 0 |
+| All reads fail for 2 s: misses of 1,112 | 31, before any fix | 31 |
+| Half of them do | 25 | 20 |
+
+**Options that were dropped, unbuilt.** A sound move could reset the count, but a bad stretch under two neighbours would still rest the drive. The probe could read a label, as `Rereads` does, but a drive that reads only those, or only single blocks, would then be overwritten.
+
+**The cost.** One more read, of at most 1 MiB, for each such move. Objects in a stretch that fails only for a moment, while the far side reads, are not carried on. A bad block at the probe's place still rests the drive.
+
+**The tests.** `SoDoSeveralApartOrInARow` failed without the fix. `NorDoThoseOfADriveThatFailsMostReadsOrReadsOnlyItsLabels` guards the other side, and passed before it too.

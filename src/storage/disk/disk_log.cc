@@ -387,8 +387,8 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
   }
 }
 
-// One that fails costs only its own object's move. Two such objects rest the drive, or moves in vain could
-// overwrite all of it. `then` has the buffer.
+// One that fails costs only its own object's move. From the second such object on, the far side of the log is
+// read too. If that fails the drive rests, or moves in vain could overwrite all of it. `then` has the buffer.
 void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
                              const std::function<void()>& then) {
   drive_->Submit({read}, [this, saving, read, tries, then](int error) {
@@ -396,12 +396,17 @@ void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive:
     ++counters_.errors;
     if (tries > 1) return SubmitMoveRead(saving, read, tries - 1, then);
     saving->failed = true;
+    const Drive::Done end = [this, read, then](int far_error) {
+      if (far_error != 0) resting_until_ = owner_.Now() + kDriveRestsFor;
+      std::ranges::fill(read.bytes, std::byte{});
+      then();
+    };
     const Time now = owner_.Now();
-    if (!std::exchange(saving->job.unreadable, true) &&
-        now < std::exchange(unreadable_at_, now) + kDriveRestsFor)
-      resting_until_ = now + kDriveRestsFor;
-    std::ranges::fill(read.bytes, std::byte{});
-    then();
+    if (std::exchange(saving->job.unreadable, true) ||
+        now >= std::exchange(unreadable_at_, now) + kDriveRestsFor)
+      return end(0);
+    const uint64_t far = geometry_.OffsetOf(segments_begun_ + geometry_.segment_count / 2, 0);
+    drive_->Submit({{Drive::Transfer::kRead, far, read.bytes}}, end);
   });
 }
 

@@ -738,6 +738,14 @@ TEST_F(StoreWithMovesDue, ABadBlockCostsOnlyItsObject) {
   EXPECT_EQ(LostWhenTheLogComesRound(), std::vector<uint64_t>{45});
 }
 
+TEST_F(StoreWithMovesDue, SoDoSeveralApartOrInARow) {
+  const std::vector<uint64_t> damaged = {35, 40, 45, 46, 47, 48};
+  std::map<uint64_t, uint64_t> bad;  // By offset.
+  for (const uint64_t number : damaged) bad[OffsetOf(number)] = number;
+  drives_[0]->fails_read = [&](uint64_t offset) { return bad.contains(offset) && Has(bad[offset]); };
+  EXPECT_EQ(LostWhenTheLogComesRound(), damaged);
+}
+
 TEST_F(StoreWithMovesDue, AReadThatFailsOnceCostsNothing) {
   bool failed = false;
   drives_[0]->fails_read = [&, bad = OffsetOf(45)](uint64_t offset) {
@@ -755,6 +763,22 @@ TEST_F(StoreWithDisk, MovesWhoseReadsAllFailDoNotOverwriteTheDrive) {
   drives_[0]->read_error = EIO;
   for (int i = 0; i < 60; ++i) Put();
   EXPECT_GT(Saved().size(), saved * 3 / 4);
+}
+
+TEST_F(StoreWithDisk, NorDoThoseOfADriveThatFailsMostReadsOrReadsOnlyItsLabels) {
+  for (const bool only_labels : {false, true}) {
+    store_.reset(), drives_.clear(), puts_ = 0;
+    Start(4 * kMiB, 32 * kMiB);
+    while (puts_ < 400) Put();
+    for (const uint64_t number : Saved()) store_->Open(VersionFor(number), Store::kRead);
+    const size_t saved = Saved().size();
+    const uint64_t labels_end = store_->disk()->tier().logs()[0]->geometry().EndOfLabel(1);
+    drives_[0]->fails_read = [&](uint64_t offset) {
+      return only_labels ? offset >= labels_end : random_() % 4 != 0;
+    };
+    for (int i = 0; i < 60; ++i) Put();
+    EXPECT_GT(Saved().size(), saved * 3 / 4) << only_labels;
+  }
 }
 
 TEST_F(StoreWithDisk, OneDamagedCopyKeepsNoOtherInMemory) {
