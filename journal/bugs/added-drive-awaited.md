@@ -8,4 +8,4 @@
 
 **The fix.** None was built. Comparing the counts of replicas on disk before and after the restart might tell the two apart.
 
-**The test.** It has none of its own.
+**The test.** The story `ButOneThatIsAddedAtAnUpgradeStillMakesThePoolAwaitAnother` shows it for a node that restarts from its disks. Its later seeds add no drive, and the drain succeeds.

@@ -7,10 +7,28 @@
 **The cause.** A drain went by the node's own counts, and only [the log](../named-drives.md) knows of a drive that the node was not given.
 
 **The fix.** A meta server says of a drained node whether it awaits a drive that was last at its address. The drain then ends as *unavailable*, once all else has moved, and says what to do.
-The new field of `NodeStatus` lies in its padding. An older client, or a node at a new address, still gets the old answer.
+The new field of `NodeStatus` lies in its padding. An older client still gets the old answer.
 
 **An option that was dropped.** The node could count the folders that it skipped, as it counts held drives. That misses a new file where an SSD is not mounted, and `forget absent` could not end it.
 
 **The cost.** After a drive has been replaced without a drain, that node's next drain fails until `forget absent`, which `status` already asks for.
 
 **The tests.** `ADrainFailsWhileOneOfItsNodesIsLeftOut` and `ButNotForAnotherNodesOrOneThatIsForgotten`.
+
+## At a new address
+
+A tester of the operator's tools, a model, had shown the bug on real processes. That script now gets exit 3. A developer, a model, changed it to restart the node at a new address: the drain exited with 0, and 800 of 1,200 objects were left. With the drive mounted, 977 were, both before the drain and after it, since the node came back without its memory. That script now gets exit 3 too.
+
+**The cause.** The log knows a drive's node only by its address.
+
+**The fix.** If a drained node has skipped a drive, any drive that the pool awaits may be that one, and fails the drain.
+That was not enough after a loss of power, on two seeds of four: the node's earlier run still counted as up, with the drive. So another node accounts for a drive only if it has been heard since the drained one started.
+
+**The cost.** A node that runs without one of its `--disk` folders cannot finish a drain while another node with disks is down. Bring that one back first, or take the folder out of `--disk`: `forget absent` gives up that node's objects too.
+
+**The test.** `ADrainAlsoFailsAtANewAddressIfItsNodeMissesOne`. It failed without either half of the fix.
+
+## Still open
+
+A node at a new address that has skipped nothing is still called empty. It has made a new file where its SSD should be, or the drive was taken out of `--disk`. The pool goes on awaiting the drive, and `status` names it.
+Counting blank drives too would fail the drain of every node in its first run while any other is down. `ButThereItStillSucceedsIfItsNodeMissesNone` shows it.

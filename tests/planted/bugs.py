@@ -765,6 +765,18 @@ BUGS = [
         "kPlacesLastFor = 1h;",
     ),
     Bug(
+        "disks: two bad blocks rest a drive that can be read elsewhere",
+        "src/storage/disk/disk_log.cc",
+        "drive_->Submit({{Drive::Transfer::kRead, far, read.bytes}}, end);",
+        "end(far != 0 ? error : 0);",
+    ),
+    Bug(
+        "disks: a drain at a new address succeeds while its node misses a drive",
+        "src/meta/ownership/named_drives.cc",
+        "node.heartbeat.unread_drives() > 0",
+        "false",
+    ),
+    Bug(
         "disks: a drain succeeds while its node's drive is left out",
         "src/client/operations/drain_operation.cc",
         "if (node.drive_left_out) {",

@@ -156,10 +156,12 @@ std::vector<uint64_t> NamedDrives::LongLeftOut() const {
 bool NamedDrives::OutlastsDrainOf(const NodeInfo& node) const {
   if (!node.up() || !IsDrained(node)) return false;
   const NodeList::Drives running = DrivesOf(services_.roster, [&](const NodeInfo& each) {
-    return &each == &node || (each.up() && each.address() != node.address());
+    return &each == &node ||
+           (each.up() && each.address() != node.address() && each.heartbeat_at > node.started);
   });
   return std::ranges::any_of(Unaccounted(Named(), running), [&](const Drive& drive) {
-    return drive.address == StableHash(node.address()) && !IsNeedless(drive);
+    return (drive.address == StableHash(node.address()) || node.heartbeat.unread_drives() > 0) &&
+           !IsNeedless(drive);
   });
 }
 

@@ -100,6 +100,19 @@ class Disks : public Story {
     backup = std::exchange(holder->media, {});
     sim->Start(*holder);
   }
+  // Likewise, but at a new address, and with these drives.
+  Program& LeaveOutAtANewAddress(size_t missing, size_t blank) {
+    Program& moved = sim->AddNode();
+    sim->Kill(moved);
+    sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
+    backup = std::exchange(holder->media, {});
+    moved.refitted = true;
+    moved.missing_drives = missing;
+    moved.media = std::vector<Medium>(blank);
+    sim->Start(moved);
+    sim->RunFor(1s);
+    return moved;
+  }
   size_t CountLeftOut() { return Owner("k").meta->Describe().drives_left_out_size(); }
 
   void StartFromBackup(Program& node) {
@@ -848,6 +861,23 @@ TEST_P(Disks, SoIsOneWhoseNodeKeepsItsMemoryThroughTheUpgrade) {
   ExpectServed(*holder);
 }
 
+// A known issue. With the later seeds, which are the control, none is added.
+TEST_P(Disks, ButOneThatIsAddedAtAnUpgradeStillMakesThePoolAwaitAnother) {
+  const bool added = GetParam() <= 2;
+  BeginWithOneCopy();
+  StopAsAnOlderRelease();
+  sim->Kill(*holder);
+  if (added) holder->media.emplace_back().one_write_fails_in = 0;
+  sim->Start(*holder);
+  RestartMetas();
+  ChangeOtherKeys();
+  ExpectServed(*holder);
+  EXPECT_EQ(CountLeftOut(), added ? 1U : 0U);
+  EXPECT_EQ(Drain(*holder).code(), added ? Code::kUnavailable : Code::kOk);
+  if (added) Forget("absent");
+  EXPECT_TRUE(Drain(*holder).ok());
+}
+
 // A known issue.
 TEST_P(Disks, ButOneThatItsNodeIsNoLongerGivenAtAnUpgradeIsStillEmptied) {
   BeginWithOneCopy();
@@ -1113,6 +1143,34 @@ TEST_P(Disks, ButNotForAnotherNodesOrOneThatIsForgotten) {
   sim->RunFor(kCheckpointed);
   if (GetParam() > 2) Forget("absent");
   EXPECT_TRUE(Drain(GetParam() > 2 ? *holder : added).ok());
+}
+
+TEST_P(Disks, ADrainAlsoFailsAtANewAddressIfItsNodeMissesOne) {
+  BeginWithOneCopy();
+  Program& moved = LeaveOutAtANewAddress(/*missing=*/1, /*blank=*/GetParam() % 2);
+  EXPECT_EQ(Drain(moved).code(), Code::kUnavailable);
+  sim->RunFor(kCheckpointed);
+  RestartMetas();
+  EXPECT_EQ(Drain(moved).code(), Code::kUnavailable);
+  if (GetParam() > 2) {
+    Forget("absent");
+    EXPECT_TRUE(Drain(moved).ok());
+    return;
+  }
+  StartFromBackup(moved);  // It still misses one, but the pool awaits none.
+  ExpectServed(moved);
+  EXPECT_TRUE(Drain(moved).ok());
+  sim->Kill(moved);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+// A known issue. Nothing tells it from a new node beside one that is down.
+TEST_P(Disks, ButThereItStillSucceedsIfItsNodeMissesNone) {
+  BeginWithOneCopy();
+  Program& moved = LeaveOutAtANewAddress(/*missing=*/0, /*blank=*/GetParam() % 2);
+  EXPECT_TRUE(Drain(moved).ok());
+  StartFromBackup(moved);
+  ExpectServed(moved);
 }
 
 TEST_P(Disks, OneThatComesBackCostsItsFellowNothing) {
