@@ -93,6 +93,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [tests-changed-by-the-later-fixes.md](tests-changed-by-the-later-fixes.md) | The same for the fixes since `c9bc7784`, and which older allowances of the checkers the promises give |
 | [tests-changed-by-the-third-fixes.md](tests-changed-by-the-third-fixes.md) | The same check of the fixes after those |
 | [tests-changed-by-the-last-fixes.md](tests-changed-by-the-last-fixes.md) | Two tests that lost assertions, and two sentences of `SECURITY.md` |
+| [tests-changed-by-the-closing-fixes.md](tests-changed-by-the-closing-fixes.md) | The same check of the changes since `c08c5657`, and two tests that it made strict again |
 | [audit.md](audit.md) | An audit made without the source |
 | [audit-allowances.md](audit-allowances.md) | What the audit no longer excuses |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
@@ -404,6 +405,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [no-miss-without-nodes.md](bugs/no-miss-without-nodes.md): With no node up at all, an object never became a miss
 - [no-wait-for-a-restarted-holders-lease.md](bugs/no-wait-for-a-restarted-holders-lease.md): A read gave up on a restarted holder during a takeover
 - [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
+- [not-serving-after-a-change-of-the-map.md](bugs/not-serving-after-a-change-of-the-map.md): A sound pool is not `serving` just after its map has changed
 - [noticed-wipe-undoes-removes.md](bugs/noticed-wipe-undoes-removes.md): Removed objects return after a wipe that the pool notices
 - [objects-in-use-overwritten-as-unread.md](bugs/objects-in-use-overwritten-as-unread.md): Objects in use leave memory first, and are then overwritten as unread
 - [old-backup-taken-for-a-fork.md](bugs/old-backup-taken-for-a-fork.md): Restoring an older backup emptied a node that had missed one remove

@@ -1,6 +1,6 @@
 # The planted bugs, after the round of fixes
 
-A fixer, which was a model, ran `make test-planted` and wrote the tests named here. Nobody else has checked them. The runs had 8 cores, at first shared with compilers.
+A fixer, which was a model, ran `make test-planted` and wrote the tests named here. Another model [checked the changes to older tests](tests-changed-by-the-closing-fixes.md), and nobody the new ones. The runs had 8 cores, at first shared with compilers.
 
 ## The runs
 
@@ -28,7 +28,7 @@ They were not put to all the other tests, so some may have been caught there by 
 | A stale quota is enforced after a wipe | Nodes now give their quotas back | `NodesThatMissedAQuotaDoNotOutvoteOneThatHeardOfIt`, on 7 seeds of 8 |
 | A paused server puts a lifted quota back | The same | `NorDoesItIfNoNodeHasHeardAndOnlyAPausedServerKnows` |
 | A quota evicts for a surplus copy | Not traced | `ASurplusReplicaThatRejoinsItsSetYieldsAsACopyDoes` |
-| A lease counts from its arrival | Not traced | `ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut` also times the lease |
+| A lease counts from its arrival | Probably because the holder gets the order to drop the object, so that its lease did not matter | `ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut` also times the lease |
 | An owner that was cut off repairs at once | Not traced | `AnOwnerThatWasCutOffRepairsNothingWhileTheLastNodeMayStillBeDialling` |
 | A spare is made without asking the keeper | Not traced. Two more stories with a returning holder passed too | `NorIfItLosesPowerJustAsARepairFromItEnds` |
 | A listing does not wait for unknown inventories | No story of listing had one | `WaitsForANodeThatANewOwnerHasYetToHear` |

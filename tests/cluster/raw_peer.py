@@ -4,6 +4,7 @@ import hmac
 import os
 import socket
 import struct
+from collections.abc import Iterator
 
 import google_crc32c
 
@@ -29,18 +30,20 @@ def version_id(version: str) -> bytes:
     return struct.pack("<BQBQ", 1 << 3 | 1, int(version[:16], 16), 2 << 3 | 1, int(version[16:], 16))
 
 
-def fields(message: bytes) -> dict[int, int | bytes]:
+def each_field(message: bytes) -> Iterator[tuple[int, int | bytes]]:
     rest = iter(message)
 
     def varint(byte: int) -> int:
         return byte if byte < 128 else byte & 127 | varint(next(rest)) << 7
 
-    found: dict[int, int | bytes] = {}
     for byte in rest:
         number, kind = divmod(varint(byte), 8)
         value = 8 if kind == 1 else varint(next(rest))
-        found[number] = value if kind == 0 else bytes(next(rest) for _ in range(value))
-    return found
+        yield number, value if kind == 0 else bytes(next(rest) for _ in range(value))
+
+
+def fields(message: bytes) -> dict[int, int | bytes]:
+    return dict(each_field(message))
 
 
 def checksum(data: bytes) -> bytes:

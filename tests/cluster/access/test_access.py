@@ -11,12 +11,41 @@ from pathlib import Path
 import pytest
 
 import rangewell
-from cluster.raw_peer import DENIED, OK, RawPeer, field, frame, greeting, proof, version_id
+from cluster.raw_peer import (
+    DENIED,
+    OK,
+    RawPeer,
+    each_field,
+    field,
+    fields,
+    frame,
+    greeting,
+    proof,
+    version_id,
+)
 from cluster.secured import await_reloaded, connect_to, logs, make_token, output_of, pass_on, replace, serving
 from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, LocalPool, contents, eventually, run_program
 
 DATA = contents(300_000, "alice's")
-GET_MAP = 15
+GET_MAP, MAP = 15, 16
+SHARDS, MAX_DOMAINS, LOGGED = 5, 6, 5  # Two fields of a map, and one of a shard.
+
+
+def has_its_final_map(cluster: LocalPool) -> bool:
+    """A new pool notes its logs and domains there after `up` has returned.
+
+    It is not `serving` until each server has read that: see tests/known/test_status.py.
+    """
+    token, maps = (cluster.directory / "token").read_text().strip(), set()
+    for name in cluster.names("meta"):
+        with RawPeer(cluster.processes[name]["listen"]) as peer:
+            maps.add(peer.log_in(token).call(GET_MAP)[MAP])
+    pool_map, *others = maps
+    return (
+        not others
+        and fields(pool_map).get(MAX_DOMAINS) == len(cluster.names("node"))
+        and all(LOGGED in fields(shard) for number, shard in each_field(pool_map) if number == SHARDS)
+    )
 
 
 @pytest.fixture(scope="module")
@@ -25,6 +54,7 @@ def cluster(tmp_path_factory):
     cluster = LocalPool(tmp_path_factory.mktemp("secure-pool"), secure=True)
     with cluster.connect("alice") as client:
         client.put("k", DATA, timeout=PATIENCE)
+    eventually(lambda: has_its_final_map(cluster))
     yield cluster
     cluster.stop()
 
@@ -46,7 +76,7 @@ def servers(cluster):
 def test_a_token_opens_its_namespaces_for_what_it_allows(cluster):
     with connect(cluster, "alice", token=make_token(cluster, "read", "bob", "alice")) as reader:
         assert reader.read("k") == DATA
-        eventually(lambda: reader.status(PATIENCE)["serving"])
+        assert reader.status(PATIENCE)["serving"]
         for change in [lambda: reader.put("new", b"x"), lambda: reader.remove("k")]:
             with pytest.raises(rangewell.Denied, match="write"):
                 change()

@@ -113,6 +113,7 @@ TEST_P(Leases, ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut) {
   sim->network().Remove(held);
   const Call& remove = sim->Remove(0, "k", 30s);
   Until([&] { return !HasLease(*holder); });
+  EXPECT_EQ(remove.end, kForever);  // The holder has the order to drop it, but the owner cannot know that.
   EXPECT_NEAR((sim->now() - asked) / 1ms, kLease / 1ms, 450);  // Its clock drifts by up to 4%.
   EXPECT_TRUE(sim->Await(remove).yes);
   EXPECT_LT(remove.end - remove.start, kLeaseWait + 1s);
