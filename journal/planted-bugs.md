@@ -49,7 +49,7 @@ We guess that no spare could be taken, but did not trace it. A longer wait did n
 
 After a wipe, the log was repaired from one empty node, and used epoch 1 again. A remove's stamp was then below that of the put, which had the old epoch 1. The holder came back and was rightly held, but once the operator forgot the witnesses, the object returned.
 Real servers put the date in their epochs, and ordinary seeds do not. `ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs` fails on all four seeds without dates, and passes with them. A real server whose clock is behind the lost epoch would do the same.
-No check was changed. Later fixes reshuffled the seeds, so another can fail in this way.
+No check was changed, and later fixes reshuffled the seeds. That was a mistake: the seed came back, and CI refused the work. [The bug](bugs/epoch-used-again-after-a-wipe.md) is now fixed.
 
 ## Making it short
 

@@ -21,7 +21,7 @@ struct Config {
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
   // What turns the loop's time into Unix time. Epochs keep up with that, so that they rise even past those
-  // which a restored ledger has forgotten. Nothing else depends on it.
+  // which the ledger has lost and no running server knows. Nothing else depends on it.
   std::optional<Duration> to_unix_time = {};
   std::function<bool()> certificate_expired = [] { return false; };
 };

@@ -194,8 +194,9 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
 
 void Server::TakeAnnouncement(const wire::Message& message, const Respond& respond) {
   for (const wire::Announcement::Shard& shard : message.announcement().shards()) {
-    if (message.for_pool() == shards_->polls().pool_id())
-      shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
+    if (message.for_pool() != shards_->polls().pool_id()) continue;
+    shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
+    membership_->NoteEpoch(shard.view().id().epoch());
   }
   membership_->ReadQuotas(message.announcement().quotas_revision(), [respond](bool read) {
     respond(wire::ResponseMessage(read ? wire::OK : wire::RETRY));

@@ -1505,6 +1505,12 @@ BUGS = [
         "",
     ),
     Bug(
+        "the log: the epochs that servers knew are lost with their restart after a wipe",
+        "src/meta/ownership/membership.cc",
+        "next.set_lost_epoch(std::max(next.lost_epoch(), lost_epoch_));",
+        "",
+    ),
+    Bug(
         "disks: saves take the budget of a move that is due",
         "src/node/store_disk.cc",
         "if (when == DiskLog::When::kNever) continue;",

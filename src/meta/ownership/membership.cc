@@ -85,6 +85,11 @@ bool Membership::waking() const {
   return loop_.Now() > last_tick_ + kConfirmedFor || last_poll_began_ < woke_at_;
 }
 
+uint64_t Membership::least_epoch() const {
+  const int64_t date = to_unix_time_ ? (loop_.Now().time_since_epoch() + *to_unix_time_) / 1s : 0;
+  return std::max<uint64_t>(std::max<int64_t>(date, 0), map_.lost_epoch() + 1);
+}
+
 void Membership::Tick() {
   if (const Time asleep = std::exchange(last_tick_, loop_.Now()); loop_.Now() > asleep + kConfirmedFor) {
     only_dozed_ = loop_.Now() < asleep + kLease / 2 && asleep >= listening_since_ + kGatherNodesFor;
@@ -293,6 +298,7 @@ bool Membership::NodesVouchForQuotas(const wire::PoolMap& restored) const {
 void Membership::DistrustLedger() {
   spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
   distrusted_at_ = loop_.Now();
+  lost_epoch_ = std::max({lost_epoch_, latest_epoch_, map_.lost_epoch()});
   restores_.Lost(map_, /*served=*/!logged_.empty());
   if (pool_seen_beginning_ == map_.pool_id()) pool_seen_beginning_ = 0;
   map_.Clear();
@@ -499,6 +505,7 @@ void Membership::Amend(const StoredMap& stored) {
   }
   next.set_max_domains(std::max<uint32_t>(next.max_domains(), domains_.size()));
   next.set_has_had_disks(has_had_disks());
+  next.set_lost_epoch(std::max(next.lost_epoch(), lost_epoch_));
   restores_.Amend(next);
   departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);

@@ -54,9 +54,9 @@ class Membership {
   bool ledger_lost() const;
   // True from when this server wakes from a long pause until it has asked the ledger what happened meanwhile.
   bool waking() const;
-  uint64_t least_epoch() const {
-    return to_unix_time_ ? std::max<int64_t>((loop_.Now().time_since_epoch() + *to_unix_time_) / 1s, 0) : 0;
-  }
+  // For a new tenure, whose log may have forgotten earlier ones.
+  uint64_t least_epoch() const;
+  void NoteEpoch(uint64_t epoch) { latest_epoch_ = std::max(latest_epoch_, epoch); }
   // Since when it has been running without a pause. It is long ago if no node can know more than the ledger.
   Time listening_since() const { return listening_since_; }
   // Whether that pause was too short for an owner on another copy of the ledger to have changed anything.
@@ -220,6 +220,8 @@ class Membership {
   DepartureClock departures_;
   Time pool_first_seen_;
   uint64_t revision_ = 0;
+  uint64_t latest_epoch_ = 0;
+  uint64_t lost_epoch_ = 0;  // As in the PoolMap.
   std::map<uint64_t, Watch> watches_;
   std::set<std::string> domains_;
   bool has_had_disks_ = false;

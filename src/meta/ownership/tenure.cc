@@ -48,6 +48,7 @@ void Tenure::LogRead(LogReader::Found found, uint64_t least_epoch) {
   const uint64_t logged = found_.log ? found_.log->position().epoch() : 0;
   log_.SetEpoch(std::max(
       {least_epoch, services_.membership.least_epoch(), logged + 1, services_.polls.EpochOf(shard()) + 1}));
+  services_.membership.NoteEpoch(epoch());
   phase_ = Phase::kAttaching;
   AdvanceSoon();
 }

@@ -41,6 +41,27 @@ class HeldReplicas : public Story {
     for (int i = 0; i < times; ++i) RestartMetas(), sim->RunFor(7s);
   }
 
+  // The holder is cut off, the other node loses its memory, and an operator accepts the risk in the end.
+  bool RemoveAfterAWipeIsUndone(bool servers_know_epochs) {
+    for (int i = 0; i < 6; ++i) RestartMetas(), sim->RunFor(8s);
+    Put("k");
+    version = Latest("k").version;
+    Program &away = sim->nodes()[0], &emptied = sim->nodes()[1];
+    CutFromMetas(away);
+    sim->Kill(emptied);
+    if (!servers_know_epochs) RestartMetas(), sim->RunFor(500ms);  // They have read only the map.
+    sim->ReplaceLedger({});
+    for (Program& meta : sim->metas()) sim->RunFor(500ms), Restart(meta);
+    sim->RunFor(1s);
+    sim->Start(emptied);
+    EXPECT_CODE(Remove("k"), kOk);
+    Heal();
+    Until([&] { return away.InDoubt() || !away.Holds(version); });
+    EXPECT_TRUE(!away.InDoubt() || sim->Forget("witnesses").ok());
+    sim->RunFor(20s);
+    return away.Holds(version);
+  }
+
   Status Drain() {
     std::optional<Status> outcome;
     sim->Drain(0, *sleeper, 20s, [&](const Status& end) { outcome = end; });
@@ -308,26 +329,23 @@ TEST_P(HeldReplicas, ARepairWaitsForAWitnessThatIsRunning) {
   ExpectNotServed(version);
 }
 
-// Nobody that the log is repaired from knows the old epochs. Only the date puts the remove's stamp after
-// them.
+// No node that the log is repaired from knows the old epochs, and the servers that do are gone by then.
+TEST_P(HeldReplicas, ARemoveAfterAWipeHoldsThoughOnlyServersThatHaveRestartedKnewTheLostEpochs) {
+  Begin({.nodes = 2, .shards = 1});
+  EXPECT_FALSE(RemoveAfterAWipeIsUndone(/*servers_know_epochs=*/true));
+}
+
+// Only the date puts the remove's stamp after them.
 TEST_P(HeldReplicas, ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs) {
   Begin({.nodes = 2, .shards = 1, .dated_epochs = true});
-  for (int i = 0; i < 6; ++i) RestartMetas(), sim->RunFor(8s);
-  Put("k");
-  const Version version = Latest("k").version;
-  Program &away = sim->nodes()[0], &emptied = sim->nodes()[1];
-  CutFromMetas(away);
-  sim->Kill(emptied);
-  sim->ReplaceLedger({});
-  for (Program& meta : sim->metas()) sim->RunFor(500ms), Restart(meta);
-  sim->RunFor(1s);
-  sim->Start(emptied);
-  EXPECT_CODE(Remove("k"), kOk);
-  Heal();
-  Until([&] { return away.InDoubt() || !away.Holds(version); });
-  EXPECT_TRUE(!away.InDoubt() || sim->Forget("witnesses").ok());
-  sim->RunFor(20s);
-  EXPECT_FALSE(away.Holds(version));
+  EXPECT_FALSE(RemoveAfterAWipeIsUndone(/*servers_know_epochs=*/false));
+}
+
+// A known issue: if the date is behind the lost epochs too, the put looks later than the remove.
+TEST_P(HeldReplicas, ButWithAWrongDateAnOperatorWhoForgetsTheWitnessesStillUndoesIt) {
+  Begin({.nodes = 2, .shards = 1});
+  EXPECT_TRUE(RemoveAfterAWipeIsUndone(/*servers_know_epochs=*/false));
+  sim.reset();
 }
 
 // A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
