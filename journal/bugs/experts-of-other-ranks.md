@@ -16,3 +16,5 @@ Gathering from the data-parallel group was not built. Its ranks are engines of t
 **Tests.** Both cases of `test_a_rank_that_reads_only_its_own_experts_needs_a_model_id` failed before. A real vLLM 0.32 with two such ranks is refused, and starts with a `model_id`. 0.36 was started only with one rank.
 
 **Not covered.** Data-parallel ranks that are by mistake given different whole checkpoints. Each is named by its own.
+
+**The first fix left out EPLB on 0.36.** See `experts-under-eplb.md`.

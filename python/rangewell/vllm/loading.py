@@ -12,6 +12,7 @@ from vllm.model_executor.model_loader.base_loader import BaseModelLoader
 from vllm.model_executor.model_loader.sharded_state_loader import ShardedStateLoader
 
 from rangewell.kv.weights import WHOLE_LOADERS, Weights
+from rangewell.vllm import releases
 
 weights = Weights(init_logger("vllm.rangewell"))
 """Those of this process's worker."""
@@ -60,8 +61,5 @@ def experts_are_unseen(config: VllmConfig) -> bool:
     Those can't be asked: they are engines of their own, and one that is added later would ask alone.
     """
     parallel = config.parallel_config
-    filtered = (
-        parallel.enable_expert_parallel and parallel.enable_ep_weight_filter and not parallel.enable_eplb
-    )
-    in_part = filtered or config.load_config.load_format not in WHOLE_LOADERS
+    in_part = releases.filters_experts(parallel) or config.load_config.load_format not in WHOLE_LOADERS
     return parallel.data_parallel_size > 1 and config.model_config.is_moe and in_part

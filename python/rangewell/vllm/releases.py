@@ -59,6 +59,13 @@ def cache_groups(cache: Any) -> list[CacheGroup]:
     return groups
 
 
+def filters_experts(parallel: Any) -> bool:
+    """Whether the loader may skip other ranks' experts. Under EPLB only 0.36 does, unless EP is elastic."""
+    if parallel.enable_eplb and (vllm.__version__.startswith("0.32.") or parallel.enable_elastic_ep):
+        return False
+    return bool(parallel.enable_expert_parallel and parallel.enable_ep_weight_filter)
+
+
 def hashes_cover_drafts(config: Any) -> bool:
     """A draft model's state at one token depends on the next. Only 0.36 puts those in a block's hash."""
     drafts = config.speculative_config

@@ -5,9 +5,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import vllm
 
 from engines.harness.support import some_weights
 from engines.vllm_connector.test_identity import config_of
+from rangewell.vllm import loading
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.settings import Settings
 
@@ -37,3 +39,17 @@ def test_one_whose_group_reads_them_all_does_not(
     model: Callable[[str], Path], kind: str, options: dict[str, Any]
 ) -> None:
     assert model_of(config_of(model(kind), **options), Settings(), some_weights())
+
+
+@pytest.mark.parametrize(
+    ("release", "elastic", "unseen"),
+    [("0.32.0", False, False), ("0.36.0", False, True), ("0.36.0", True, False)],
+)
+def test_the_newer_release_filters_under_eplb_too(
+    model: Callable[[str], Path], monkeypatch: pytest.MonkeyPatch, release: str, elastic: bool, unseen: bool
+) -> None:
+    config = config_of(model("qwen3-next"), **FILTERED)
+    # vLLM refuses EPLB on a CPU when it makes the configuration.
+    config.parallel_config.enable_eplb, config.parallel_config.enable_elastic_ep = True, elastic
+    monkeypatch.setattr(vllm, "__version__", release)
+    assert loading.experts_are_unseen(config) == unseen
