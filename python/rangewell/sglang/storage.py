@@ -79,6 +79,9 @@ class RangewellStorage(HiCacheStorage):
         )
         config.extra_config["interface_v1"] = 1  # SGLang then names pages in its memory, and copies nothing.
         self._config = config
+        self.longest_transfer = max(
+            self._settings.save_timeout, self._settings.match_timeout + self._settings.load_timeout
+        )
         self._events: Events | None = None
         self._tails: dict[str, Tails] = {}
         self._warnings = ThrottledLog(_log)

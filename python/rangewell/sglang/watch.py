@@ -12,6 +12,7 @@ from sglang.srt.managers.scheduler import Scheduler
 
 from rangewell.kv.weights import Weights
 from rangewell.sglang.loading import weights
+from rangewell.sglang.updates import clear_the_way
 
 # An adapter that is loaded into a running engine gets a random id, which is part of the keys of its pages.
 _HARMLESS = """
@@ -36,6 +37,7 @@ def watched_weights() -> Weights:
     def watch_and_process(scheduler: Scheduler, message: object) -> None:
         if (kind := type(message).__name__) not in harmless:
             weights.distrust(f"the scheduler was sent {kind}, which may have changed the weights")
+            clear_the_way(scheduler, message)
         for request in getattr(message, "batch", [message]):
             _end_extra_key(request)
         process(scheduler, message)

@@ -71,6 +71,10 @@ class SglangServer(Server):
     def saves_held(self) -> contextlib.AbstractContextManager[None]:
         return existing(self._hold_saves)
 
+    def wait_for_a_turn(self) -> None:
+        """The scheduler counts a request as running until the turn after its answer."""
+        self._http.get("/server_info").raise_for_status()
+
     def empty_own_cache(self) -> None:
         """SGLang refuses while a load or save is under way, and ends itself if a page has leaked."""
         eventually(lambda: self._http.post("/flush_cache").is_success)

@@ -1,6 +1,7 @@
 """Weights that change under real SGLang. `plain` has no back end, and so gives the right tokens."""
 
 import logging
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
@@ -11,6 +12,7 @@ from engines.harness.pool_site import SETTINGS
 from engines.harness.server import running
 from engines.harness.sglang_server import PAGE, SglangServer
 from engines.harness.support import random_tokens, write_adapter
+from local_pool import LocalPool
 from rangewell.kv.weights import Weights
 from rangewell.sglang import loading
 
@@ -63,6 +65,22 @@ def test_no_state_crosses_an_update(llama, retrained_llama, cluster, settings, t
 
         # A back end that joins an engine later can't know what has happened to its weights.
         assert "does not support being attached to a running engine" in plain.attach(settings).text
+
+
+def test_an_update_empties_the_engines_cache_though_saves_are_stuck(
+    llama: Path, retrained_llama: Path, cluster: LocalPool, settings: dict, tmp_path: Path
+) -> None:
+    with running(SglangServer(llama, tmp_path / "engine", settings)) as (server,):
+        server.submit(random_tokens("first", 320)).wait_until_saved(320)
+        prompts = [random_tokens(f"stuck {each}", 320) for each in range(2)]
+        cluster.pause(*cluster.names("node"))
+        old = [server.submit(prompt).tokens for prompt in prompts]
+        server.wait_for_a_turn()
+        server.post("/update_weights_from_disk", model_path=str(retrained_llama))
+        updated = [server.submit(prompt).tokens for prompt in prompts]
+        cluster.resume(*cluster.names("node"))
+        server.empty_own_cache()
+        assert updated == [server.submit(prompt).tokens for prompt in prompts] != old
 
 
 def test_an_adapter_that_is_retrained_at_the_same_path_or_that_an_extra_key_imitates(
