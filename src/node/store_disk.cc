@@ -14,6 +14,9 @@ using enum DiskTier::Saving;
 constexpr size_t kOutgoingOneIn = 8;
 // Copies and promotions leave this share free or saved, so that the next put need not evict what is unsaved.
 constexpr size_t kKeptForPutsOneIn = 16;
+// Or as much as the largest recent put, up to this share.
+constexpr size_t kMostKeptForPutsOneIn = 4;
+constexpr Duration kPutIsRecentFor = 10s;
 // Looking for something that a drive will take, copies make no more than this share outgoing in vain.
 constexpr size_t kMaxDeclinedOneIn = 4;
 constexpr size_t kLargestPromotionOneIn = 16;
@@ -27,6 +30,7 @@ constexpr double kPromoteFromReads = 2.5;
 bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier::Saving saving) {
   for (size_t steps = 0;; ++steps) {
     std::lock_guard lock(store_.mutex_);
+    if (saving == kForPut && steps == 0) NotePut(arrival.version);
     const auto [replica, unfinished] = ChooseToSave(arrival, page_count, saving);
     // A repair runs on the thread that sends heartbeats.
     if ((replica == nullptr && !unfinished) || (saving == kForCopy && steps >= kReplicasPerLock)) {
@@ -48,8 +52,9 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
   // On small drives, more would be overwritten before it had left memory.
   const size_t ahead = std::min<uint64_t>(store_.arena_->page_count() / kOutgoingOneIn,
                                           tier_.capacity() / 2 / store_.arena_->page_size());
+  const size_t wanted = 2 * page_count + ahead + (saving == kForCopy ? PagesOfLargePut() : 0);
   const bool lacks_pages =
-      store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < 2 * page_count + ahead;
+      store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < wanted;
   const storage::Allowance& allowance = store_.allowance_;
   const size_t needed = allowance.used() + allowance.limit() / kOutgoingOneIn;
   const size_t there = allowance.limit() + store_.spares_.leaving_overhead() + coming.overhead;
@@ -95,10 +100,23 @@ void Store::Disk::SaveIfThereIsRoom(Replica& replica) {
   tier_.Admit(replica, kForCopy);
 }
 
-// The relays' reserve is free, and serves as part of it.
+void Store::Disk::NotePut(const Version& version) {
+  const Replica* replica = store_.index_.Find(version);
+  const size_t pages = std::min(store_.arena_->PagesFor(replica != nullptr ? replica->size : 0),
+                                store_.arena_->page_count() / kMostKeptForPutsOneIn);
+  if (pages < PagesOfLargePut()) return;
+  large_put_pages_ = pages;
+  large_put_at_ = Now();
+}
+
+size_t Store::Disk::PagesOfLargePut() const {
+  return Now() < large_put_at_ + kPutIsRecentFor ? large_put_pages_ : 0;
+}
+
+// The relays' reserve is free, and serves as part of the share.
 size_t Store::Disk::PagesKeptForPuts() const {
   const size_t share = store_.arena_->page_count() / kKeptForPutsOneIn;
-  return share - std::min(share, store_.relays_.reserve());
+  return std::max(share - std::min(share, store_.relays_.reserve()), PagesOfLargePut());
 }
 
 bool Store::Disk::CanSaveForCopies() const {

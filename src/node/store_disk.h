@@ -100,6 +100,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void AddCopy(storage::DiskLog& log, storage::Listing& listing);
   Stamp StampOn(const storage::DiskLog& log, const Replica& replica) const;
   void DisownCopy(Replica& replica);
+  void NotePut(const Version& version);
+  size_t PagesOfLargePut() const;
   size_t PagesKeptForPuts() const;
   bool CanSaveForCopies() const;
   storage::EvictionPolicy::Choice ChooseToSave(const Arrival& arrival, size_t page_count,
@@ -119,6 +121,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::optional<std::vector<Recovered>> recovered_;  // Until the recovery ends.
   bool promoting_ = false;                           // One at a time.
   std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
+  size_t large_put_pages_ = 0;                       // These two are guarded by the store's lock.
+  Time large_put_at_ = kLongAgo;
   std::vector<storage::KeptLabel> kept_labels_;
   std::set<Version> evicted_at_start_;
   std::map<uint64_t, Kept> kept_;

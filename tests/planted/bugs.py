@@ -765,6 +765,12 @@ BUGS = [
         "kPlacesLastFor = 1h;",
     ),
     Bug(
+        "disks: copies take what a large put needs",
+        "src/node/store_disk.cc",
+        "kPutIsRecentFor = 10s;",
+        "kPutIsRecentFor = 0s;",
+    ),
+    Bug(
         "disks: two bad blocks rest a drive that can be read elsewhere",
         "src/storage/disk/disk_log.cc",
         "drive_->Submit({{Drive::Transfer::kRead, far, read.bytes}}, end);",

@@ -204,6 +204,37 @@ TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
   EXPECT_EQ(evictions(), 0U);
 }
 
+TEST_F(RoomTest, AndForOneAsLargeAsARecentOneWithoutStopping) {
+  for (const uint64_t size : {768 * kKiB, 1536 * kKiB, 3 * kMiB}) {
+    store_.reset(), drives_.clear(), written_ = 0;
+    Start(16 * kMiB, {64 * kMiB});
+    size_ = size;
+    Put(static_cast<int>(20 * kMiB / size));
+    size_ = kSize;
+    Put(1);
+    while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
+    size_ = size;
+    Write(Arrival::kPut);
+    RunDrives();
+    EXPECT_EQ(evictions(), 0U) << size;
+    EXPECT_GE(Copy() * size, 2 * store_->capacity()) << size;
+    EXPECT_EQ(evictions(), 0U) << size;
+  }
+}
+
+// A known issue.
+TEST_F(RoomTest, ButALargePutAfterAPauseStillEvictsBesideCopies) {
+  Start(16 * kMiB, {64 * kMiB});
+  size_ = 1536 * kKiB;
+  Put(14);
+  now_ += 1min;
+  size_ = kSize;
+  while (store_->room().free >= size_) Write(Arrival::kRepair);
+  size_ = 1536 * kKiB;
+  Write(Arrival::kPut);
+  EXPECT_GT(evictions(), 0U);
+}
+
 TEST_F(RoomTest, APutAfterEverythingWasReadTakesWhatADriveHasAlready) {
   Start(16 * kMiB, {64 * kMiB});
   Put(200);

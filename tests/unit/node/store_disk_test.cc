@@ -857,6 +857,7 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
       if (hangs) stalled_ = drives_[&tier.Open(next_to_leave)->log == tier.logs()[0] ? 0 : 1];
     });
     Label();
+    now_ += 1min;  // For a while after large puts, copies have more saved, which gets them past it.
     cause_ = Arrival::kRepair;
     for (int tries = 0; tries < 300; ++tries, Tick(4)) {
       if (hangs) RunPostsOfStalled();
