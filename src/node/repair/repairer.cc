@@ -14,6 +14,7 @@ constexpr Duration kAwaitDriveFor = 7s;
 constexpr Duration kLookForRoomEvery = 2ms;
 constexpr Duration kAwaitRoomFor = 2s;
 constexpr Duration kHandBackEvery = 500ms;
+constexpr Duration kSourceIsSlowFor = 10min;
 
 }  // namespace
 
@@ -32,19 +33,29 @@ void Repairer::Add(Job job) {
   if (!copy_ && !next_timer_->pending()) StartNext();
 }
 
-// A copy from a slow drive may take minutes, so it gives way to the jobs that have other sources.
+// A copy from a slow drive may take minutes, so it gives way to the jobs that have other sources. But not if
+// those had lately given way themselves, or two slow drives would take turns and no copy would end.
 bool Repairer::HoldsUpOthers() const {
   const Time since = connections_.loop().Now() - kAwaitDriveFor;
+  const auto is_slow = [&](const std::string& source) {
+    const auto found = gave_way_at_.find(source);
+    return found != gave_way_at_.end() && copy_->began < found->second + kSourceIsSlowFor;
+  };
   return copy_ && copy_->download && copy_->began <= since && copy_->download->KeptWaiting(since) &&
          std::ranges::any_of(jobs_, [&](const Job& job) {
-           return !job.vacate && !std::ranges::is_permutation(job.sources, jobs_.front().sources);
+           return !job.vacate && !std::ranges::is_permutation(job.sources, jobs_.front().sources) &&
+                  !std::ranges::all_of(job.sources, is_slow);
          });
 }
 
 // If this node is the slow one, another will make them sooner, and those behind the overdue one too.
 void Repairer::HandBackOverdue() {
   const Time now = connections_.loop().Now();
-  if (HoldsUpOthers()) GiveUpOnSources();
+  if (HoldsUpOthers()) {
+    std::erase_if(gave_way_at_, [&](const auto& each) { return now >= each.second + kSourceIsSlowFor; });
+    for (const std::string& source : jobs_.front().sources) gave_way_at_[source] = now;
+    GiveUpOnSources();
+  }
   bool overdue = false;
   for (auto job = jobs_.begin() + (copy_ ? 1 : 0); job != jobs_.end();) {
     overdue |= !job->vacate && now >= job->added + kRepairPatience;

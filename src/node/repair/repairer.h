@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "node/repair/roll_call.h"
 #include "node/store.h"
@@ -71,7 +72,8 @@ class Repairer final : transfer::Download::Observer {
   transfer::Dispatcher& dispatcher_;
   Store& store_;
   std::deque<Job> jobs_;
-  std::unique_ptr<Copy> copy_;  // Of the first job.
+  std::unique_ptr<Copy> copy_;               // Of the first job.
+  std::map<std::string, Time> gave_way_at_;  // By source.
   std::unique_ptr<io::Timer> next_timer_;
   std::unique_ptr<io::Timer> hand_back_timer_;
 };

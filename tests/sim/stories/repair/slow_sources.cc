@@ -46,4 +46,34 @@ TEST_P(Story, ALongCopyFromASlowDriveGivesWayToOthers) {
   slow.media[0].slowness = 0s;
 }
 
+TEST_P(Story, LongCopiesFromTwoSlowDrivesDoNotStopEachOther) {
+  Begin({.nodes = 2, .replicas = 1, .shedding = false, .node_memory = 5 * kMiB, .drives = 1});
+  for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
+  const auto put_on_a_drive = [&](const std::string& key) {
+    for (int tries = 0; tries < 40; ++tries, Remove(key)) {
+      EXPECT_CODE(sim->Await(sim->Put(0, key, 3500 * kKiB, 30s)), kOk);
+      if (key == "a" || Holders(key) != Holders("a")) break;
+    }
+    sim->RunFor(5s);
+    int puts = 0;
+    for (; puts < 100 && Holders(key).at(0)->node->store().Peek(Latest(key).version); sim->RunFor(100ms))
+      sim->Await(sim->Put(0, std::to_string(puts++), 256 * kKiB, 30s));
+    while (puts > 0) Remove(std::to_string(--puts));
+  };
+  put_on_a_drive("a");
+  put_on_a_drive("b");
+  ASSERT_NE(Holders("a"), Holders("b"));
+  Program& target = sim->AddNode(16 * kMiB);
+  sim->RunFor(5s);
+  for (const std::string key : {"a", "b"}) {
+    Program& slow = *Holders(key).at(0);
+    ASSERT_FALSE(slow.node->store().Peek(Latest(key).version));
+    slow.media[0].slowness = 4500ms;
+    sim->Drain(0, slow, 2min, [](const Status&) {});
+  }
+  sim->RunFor(90s);
+  for (const std::string key : {"a", "b"}) EXPECT_EQ(std::ranges::count(Holders(key), &target), 1) << key;
+  for (Program& node : sim->nodes()) node.media[0].slowness = 0s;
+}
+
 }  // namespace rangewell::sim
