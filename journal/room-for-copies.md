@@ -20,7 +20,7 @@ An eviction that such a save causes is reported as a repair's. The simulator alr
 
 ## Offering room
 
-A node offers the saved replicas that others could replace at no loss, less a 16th of memory for puts. With the spares, it also offers what it could save. The repairer has that saved when it needs it.
+A node offers the saved replicas that others could replace at no loss, less [what is saved ahead for puts](bugs/copies-took-all-that-was-saved.md#bursts-of-small-puts). With the spares, it also offers what it could save. The repairer has that saved when it needs it.
 Saving ahead at every heartbeat would be simpler, but reads alone would then write to the drives.
 
 The search for something to save stops when drives have declined a quarter of memory. Otherwise a node of tiny objects would make them all outgoing, and lose its spares.

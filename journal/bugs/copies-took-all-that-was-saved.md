@@ -21,6 +21,17 @@
 **Test.** `AndForOneAsLargeAsARecentOneWithoutStopping` had an eviction at each of its three sizes. I first had it demand 40 MiB of copies, a guess, and it made 39 before the drive was full. It demands twice the memory.
 `ButARepairStillFindsNoRoomBesideIt` now waits a minute after its puts, since until then the further saves get a repair past the hung drive.
 
+## Bursts of small puts
+
+**Found by.** The same tester. That fix did nothing for bursts of 11 MiB in objects of 1 MiB: 41 objects were lost for 66 puts, and none without the drain.
+
+**Fix.** Copies leave puts all that is saved ahead, the eighth that the manual names, and have a further 16th saved for themselves. The script now loses nothing. Only counting the reserve rightly, as the tester first proposed, would have left a 16th.
+A promotion cannot wait for a save, so it leaves half as much.
+
+**Cost.** A further 16th of memory is both there and on a drive. The first copy onto a full node usually waits for a save, so an owner may prefer another target. The speed of drains was not measured.
+
+**Test.** `ABurstOfATwelfthOfMemoryEvictsNothingWithOrWithoutThem` has 8 evictions if copies leave a 32nd. `ButARepairStillFindsNoRoomBesideIt` now needs objects of a quarter of memory to show its bug, where 3/16 did.
+
 ## Still open
 
-The first large put after a pause can still evict beside copies, as `ButALargePutAfterAPauseStillEvictsBesideCopies` shows. By reading, so can several that come within the time of one save.
+A put of over about a tenth of memory can still evict beside copies if none as large came lately, as `ButALargePutAfterAPauseStillEvictsBesideCopies` shows. By reading, so can a burst of over a 20th just after promotions.

@@ -12,11 +12,11 @@ using enum DiskTier::Saving;
 // This share of memory is saved ahead of need. A burst of puts loses objects only once it has outrun the
 // drives by that much.
 constexpr size_t kOutgoingOneIn = 8;
-// Copies and promotions leave this share free or saved, so that the next put need not evict what is unsaved.
-constexpr size_t kKeptForPutsOneIn = 16;
-// Or as much as the largest recent put, up to this share.
+// Copies leave all of that to puts, or as much as the largest recent put, up to this share.
 constexpr size_t kMostKeptForPutsOneIn = 4;
 constexpr Duration kPutIsRecentFor = 10s;
+// Of memory's allowance, they leave this share.
+constexpr size_t kKeptForPutsOneIn = 16;
 // Looking for something that a drive will take, copies make no more than this share outgoing in vain.
 constexpr size_t kMaxDeclinedOneIn = 4;
 constexpr size_t kLargestPromotionOneIn = 16;
@@ -49,10 +49,8 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
                                                           DiskTier::Saving saving) {
   const DiskTier::Amount coming =
       tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() + tier_.held_up() : tier_.declined());
-  // On small drives, more would be overwritten before it had left memory.
-  const size_t ahead = std::min<uint64_t>(store_.arena_->page_count() / kOutgoingOneIn,
-                                          tier_.capacity() / 2 / store_.arena_->page_size());
-  const size_t wanted = 2 * page_count + ahead + (saving == kForCopy ? PagesOfLargePut() : 0);
+  const size_t ahead = PagesAhead();
+  const size_t wanted = 2 * page_count + ahead + (saving == kForCopy ? ahead / 2 + PagesOfLargePut() : 0);
   const bool lacks_pages =
       store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < wanted;
   const storage::Allowance& allowance = store_.allowance_;
@@ -113,10 +111,15 @@ size_t Store::Disk::PagesOfLargePut() const {
   return Now() < large_put_at_ + kPutIsRecentFor ? large_put_pages_ : 0;
 }
 
-// The relays' reserve is free, and serves as part of the share.
+// On small drives, more would be overwritten before it had left memory.
+size_t Store::Disk::PagesAhead() const {
+  return std::min<uint64_t>(store_.arena_->page_count() / kOutgoingOneIn,
+                            tier_.capacity() / 2 / store_.arena_->page_size());
+}
+
+// Saved ones. What is ahead counts the relays' reserve, which stays free.
 size_t Store::Disk::PagesKeptForPuts() const {
-  const size_t share = store_.arena_->page_count() / kKeptForPutsOneIn;
-  return std::max(share - std::min(share, store_.relays_.reserve()), PagesOfLargePut());
+  return std::max(PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve()), PagesOfLargePut());
 }
 
 bool Store::Disk::CanSaveForCopies() const {
@@ -279,7 +282,8 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
     Pin demoted;  // Freed after the lock is released.
     std::lock_guard lock(store_.mutex_);
     if (has_pages && store_.WithinAllowance()) break;
-    Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts() ? NextSaved() : nullptr;
+    // Unlike a copy, it cannot wait for the saves that it has just begun.
+    Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts() / 2 ? NextSaved() : nullptr;
     // If the drives are full, one that was promoted earlier makes way.
     if (saved == nullptr) saved = OldestBackInMemory(MarkOf(copy.version));
     if (saved == nullptr) return false;

@@ -102,6 +102,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void DisownCopy(Replica& replica);
   void NotePut(const Version& version);
   size_t PagesOfLargePut() const;
+  size_t PagesAhead() const;
   size_t PagesKeptForPuts() const;
   bool CanSaveForCopies() const;
   storage::EvictionPolicy::Choice ChooseToSave(const Arrival& arrival, size_t page_count,

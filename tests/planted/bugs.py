@@ -771,6 +771,12 @@ BUGS = [
         "kPutIsRecentFor = 0s;",
     ),
     Bug(
+        "disks: copies take what a burst of puts needs",
+        "src/node/store_disk.cc",
+        "std::max(PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve()),",
+        "std::max(PagesAhead() / 4,",
+    ),
+    Bug(
         "disks: two bad blocks rest a drive that can be read elsewhere",
         "src/storage/disk/disk_log.cc",
         "drive_->Submit({{Drive::Transfer::kRead, far, read.bytes}}, end);",

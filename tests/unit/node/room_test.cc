@@ -204,6 +204,21 @@ TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
   EXPECT_EQ(evictions(), 0U);
 }
 
+TEST_F(RoomTest, ABurstOfATwelfthOfMemoryEvictsNothingWithOrWithoutThem) {
+  for (const bool copies : {false, true}) {
+    store_.reset(), drives_.clear(), written_ = 0;
+    Start(16 * kMiB, {64 * kMiB});
+    Put(200);
+    if (copies) {
+      store_->OfferForRepair(VersionFor(written_), size_), RunDrives();
+      while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags from now on.
+      ASSERT_GT(written_, 200U);
+    }
+    for (uint64_t bytes = size_; bytes < store_->capacity() / 12; bytes += size_) Write(Arrival::kPut);
+    EXPECT_EQ(evictions(), 0U) << copies;
+  }
+}
+
 TEST_F(RoomTest, AndForOneAsLargeAsARecentOneWithoutStopping) {
   for (const uint64_t size : {768 * kKiB, 1536 * kKiB, 3 * kMiB}) {
     store_.reset(), drives_.clear(), written_ = 0;
@@ -225,12 +240,12 @@ TEST_F(RoomTest, AndForOneAsLargeAsARecentOneWithoutStopping) {
 // A known issue.
 TEST_F(RoomTest, ButALargePutAfterAPauseStillEvictsBesideCopies) {
   Start(16 * kMiB, {64 * kMiB});
-  size_ = 1536 * kKiB;
-  Put(14);
+  size_ = 3 * kMiB;
+  Put(7);
   now_ += 1min;
   size_ = kSize;
   while (store_->room().free >= size_) Write(Arrival::kRepair);
-  size_ = 1536 * kKiB;
+  size_ = 3 * kMiB;
   Write(Arrival::kPut);
   EXPECT_GT(evictions(), 0U);
 }

@@ -851,7 +851,7 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
     store_.reset(), drives_.clear(), puts_ = 0;
     Start(16 * kMiB, 64 * kMiB, /*drives=*/2);
     cause_ = Arrival::kPut;
-    while (puts_ < 12) Put(3 * kMiB);
+    while (puts_ < 12) Put(4 * kMiB);
     const storage::DiskTier& tier = store_->disk()->tier();
     store_->Visit(VersionFor(*Saved().rbegin()), [&](const Replica& next_to_leave) {
       if (hangs) stalled_ = drives_[&tier.Open(next_to_leave)->log == tier.logs()[0] ? 0 : 1];
