@@ -1224,8 +1224,20 @@ BUGS = [
     Bug(
         "disks: recalled tombstones are dated anew",
         "src/meta/log/tombstones.cc",
-        "wire::StampOf(recalled.logged())",
-        "StampAt(log_.epoch(), services_.loop.Now())",
+        "tombstone, wire::StampOf(logged))",
+        "tombstone, std::max(wire::StampOf(logged), StampAt(log_.epoch(), services_.loop.Now())))",
+    ),
+    Bug(
+        "the log: a recalled batch gets the date of the latest tombstone",
+        "src/meta/log/tombstones.cc",
+        "done++ < recalled.in_batch()",
+        "done++ < recalled.in_batch() && false",
+    ),
+    Bug(
+        "the log: the latest tombstones get the date of the recalled batch",
+        "src/meta/log/tombstones.cc",
+        "done++ < recalled.in_batch()",
+        "done++ < recalled.in_batch() || recalled.in_batch() > 0",
     ),
     Bug(
         "disks: a forgotten node bars labels after a repair",

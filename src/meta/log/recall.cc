@@ -45,6 +45,7 @@ wire::RecentTombstones RecallFromFork(const wire::Mark& mark, uint64_t apart, St
     wire::SetStamp(tombstone.mutable_stamp(),
                    std::min(wire::StampOf(tombstone.stamp()), StampAt(apart, kLongAgo)));
   wire::SetStamp(recent.mutable_logged(), now);
+  recent.clear_in_batch();
   return recent;
 }
 
@@ -95,7 +96,11 @@ std::string DescribeBounds(const LogState& log) {
 std::string DescribeRecent(const LogState& log) {
   wire::RecentTombstones recent;
   *recent.mutable_since() = log.head.end_of_batches();
-  if (log.last_batch) recent = *log.last_batch;
+  if (log.last_batch) {
+    recent = *log.last_batch;
+    recent.set_in_batch(recent.tombstones_size());
+    *recent.mutable_batch_logged() = log.head.end_of_batches().logged();
+  }
   recent.mutable_tombstones()->MergeFrom(log.head.tombstones());
   return recent.SerializeAsString();
 }

@@ -190,8 +190,10 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
 
 // They keep their date, so that a later repair does not take them for news to a node that had seen them.
 void Tombstones::LogAgain(const wire::RecentTombstones& recalled) {
-  for (const wire::Tombstone& tombstone : recalled.tombstones())
-    Added(*log_.Amend().head.add_tombstones() = tombstone, wire::StampOf(recalled.logged()));
+  for (uint32_t done = 0; const wire::Tombstone& tombstone : recalled.tombstones()) {
+    const wire::StampId& logged = done++ < recalled.in_batch() ? recalled.batch_logged() : recalled.logged();
+    Added(*log_.Amend().head.add_tombstones() = tombstone, wire::StampOf(logged));
+  }
 }
 
 void Tombstones::Added(const wire::Tombstone& tombstone, Stamp logged) {

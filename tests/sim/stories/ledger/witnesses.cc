@@ -428,8 +428,7 @@ TEST_P(Witnesses, WithoutThatServerTheDiskIsHeld) {
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
-// A known issue.
-TEST_P(Witnesses, ButASecondWipeStillCountsTheRecalledChangesAsMissed) {
+TEST_P(Witnesses, ASecondWipeDoesNotCountTheRecalledBatchAsMissed) {
   Begin({.nodes = 6, .metas = 1, .shards = 1});
   PutBoth(6);
   MakeAbsent(sim->nodes()[5]);
@@ -443,7 +442,27 @@ TEST_P(Witnesses, ButASecondWipeStillCountsTheRecalledChangesAsMissed) {
     GoBackTo({});
   }
   Return();
-  EXPECT_EQ(ServesTheOtherKey(), !many);
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+// The restored head has tombstones, so the repair ends a batch with some of those that came after the
+// recalled one. The remove is among them, and no witness has that batch at the wipe.
+TEST_P(Witnesses, ButWhatCameAfterThatBatchStillCounts) {
+  Begin({.nodes = 6, .metas = 1, .shards = 1});
+  PutBoth(6);
+  MakeAbsent(sim->nodes()[5]);
+  LogTombstones(20);
+  const LedgerService::Contents backup = sim->ledger().contents();
+  LogTombstones(12);
+  sim->Resume(sim->nodes()[5]);
+  sim->RunFor(5s);
+  MakeAbsent(first());
+  ASSERT_TRUE(Remove("removed").ok());
+  LogTombstones(15);
+  GoBackTo(backup);
+  LogTombstones(40);
+  GoBackTo({});
+  Return();
 }
 
 }  // namespace
