@@ -253,6 +253,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
 - [engine-test-timed-out.md](bugs/engine-test-timed-out.md): An engine's test timed out in CI
 - [engine-tests-reused-a-closing-connection.md](bugs/engine-tests-reused-a-closing-connection.md): An engine's test failed by chance with "connection reset"
+- [epoch-used-again-after-a-wipe.md](bugs/epoch-used-again-after-a-wipe.md): A wipe brought an epoch back, and a remove was undone
 - [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
 - [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
 - [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
@@ -261,6 +262,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [evictions-without-a-lease.md](bugs/evictions-without-a-lease.md): One silent node made the others evict last copies while they held spares
 - [example-guessed-the-states-shape.md](bugs/example-guessed-the-states-shape.md): The transformers example crashed on Qwen2 and on MLA models
 - [experts-of-other-ranks.md](bugs/experts-of-other-ranks.md): Other data-parallel ranks' experts were no part of the weights' name
+- [experts-under-eplb.md](bugs/experts-under-eplb.md): Under EPLB, vLLM 0.36 skipped other ranks' experts and needed no `model_id`
 - [expired-early-after-a-silence.md](bugs/expired-early-after-a-silence.md): A node expired a new object early, after a long silence
 - [expired-objects-evicted-live-ones.md](bugs/expired-objects-evicted-live-ones.md): Objects that had expired evicted live ones
 - [extra-key-passes-for-an-adapter.md](bugs/extra-key-passes-for-an-adapter.md): In SGLang, a request with no adapter can save its state as an adapter's
@@ -529,6 +531,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
+- [sglang-update-keeps-old-state.md](bugs/sglang-update-keeps-old-state.md): With nodes paused, SGLang kept the old weights' state through an update
 - [sglang-write-back-died-in-a-stall.md](bugs/sglang-write-back-died-in-a-stall.md): SGLang with `write_back` ended itself when the pool stalled
 - [shards-moved-back-too-soon.md](bugs/shards-moved-back-too-soon.md): Shards moved back before the waiting puts had been served
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
@@ -622,6 +625,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [weights-named-in-part.md](bugs/weights-named-in-part.md): Two sets of weights could get one name
 - [weights-outside-the-folder.md](bugs/weights-outside-the-folder.md): Weights outside a model's folder were no part of its name
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
+- [whole-read-spends-its-destination.md](bugs/whole-read-spends-its-destination.md): A whole read used its destination's iterator twice
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
 - [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
