@@ -587,6 +587,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [three-blocks-for-just-over-one.md](bugs/three-blocks-for-just-over-one.md): The room for copies ignored that 4,097 bytes take three blocks
 - [tighter-quotas-evicted.md](bugs/tighter-quotas-evicted.md): Tighter quotas made drains and reads cost objects
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
+- [torn-summary-lost-labelled-objects.md](bugs/torn-summary-lost-labelled-objects.md): A loss of power lost objects that were labelled long before
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
 - [touch-did-not-move-the-young.md](bugs/touch-did-not-move-the-young.md): A namespace at its quota evicted first what it had just touched
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit

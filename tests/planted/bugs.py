@@ -1541,6 +1541,24 @@ BUGS = [
         "continue;",
     ),
     Bug(
+        "disks: a summary's blocks are written at once",
+        "src/storage/disk/disk_log.cc",
+        "write->order == Write::kLastBlockLast && write->blocks > 1",
+        "false",
+    ),
+    Bug(
+        "disks: a summary's last block does not wait for a flush",
+        "src/storage/disk/disk_log.cc",
+        "submit_and({Drive::Transfer::kFlush}, submit_and(last, end))",
+        "submit_and(last, end)",
+    ),
+    Bug(
+        "disks: a summary that grows moves its earlier listings",
+        "src/storage/disk/format.cc",
+        "std::views::reverse(listings)",
+        "listings",
+    ),
+    Bug(
         "disks: a summary that failed is not written again",
         "src/storage/disk/disk_log.cc",
         "summary->failures < kFailuresOfABadBlock",

@@ -228,7 +228,8 @@ void DiskLog::WriteSummary(Drive::Done then) {
   BlockBuffer frame = EncodeSummary(geometry_, {sequence, run_}, summary_);
   RW_CHECK(next_block_ + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
   summarized_ = summary_.size();
-  WriteFrame(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then));
+  WriteFrame(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then),
+             Write::kLastBlockLast);
 }
 
 // If it fails, it is written again before each label, until its blocks prove to be bad.
@@ -236,12 +237,14 @@ void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary, bool
   if (summary->sequence + geometry_.segment_count < segments_begun_) return;
   BlockBuffer frame = EncodeSummary(geometry_, {summary->sequence, run_}, summary->listings);
   RW_CHECK(summary->data_blocks + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
-  WriteFrame(geometry_.OffsetOf(summary->sequence, geometry_.segment_blocks), std::move(frame),
-             [this, summary](int error) {
-               if (error == 0) return;
-               summary->failures += std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
-               if (summary->failures < kFailuresOfABadBlock) failed_summaries_.push_back(summary);
-             });
+  WriteFrame(
+      geometry_.OffsetOf(summary->sequence, geometry_.segment_blocks), std::move(frame),
+      [this, summary](int error) {
+        if (error == 0) return;
+        summary->failures += std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
+        if (summary->failures < kFailuresOfABadBlock) failed_summaries_.push_back(summary);
+      },
+      Write::kLastBlockLast);
   writes_.back()->repeat = repeat;
 }
 
@@ -335,11 +338,12 @@ void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {
   ContinueLabels();
 }
 
-void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then) {
+void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then, Write::Order order) {
   const size_t bytes = frame.bytes().size();
   Submit(std::make_shared<Write>(Write{.offset = end - bytes,
                                        .buffer = std::move(frame),
                                        .blocks = bytes / kBlockBytes,
+                                       .order = order,
                                        .then = std::move(then)}));
 }
 
@@ -378,6 +382,8 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
     if (writes_.empty() && !current_) writing_for_ = 0;
     Pump();
   });
+  if (write->order == Write::kLastBlockLast && write->blocks > 1)
+    return SubmitLastBlockLast(transfers[0], end);
   if (write->reads.empty()) return drive_->Submit(std::move(transfers), end);
   const auto left = std::make_shared<size_t>(write->reads.size());
   for (const auto& [saving, read] : write->reads) {
@@ -385,6 +391,21 @@ void DiskLog::Submit(const std::shared_ptr<Write>& write) {
       if (--*left == 0) drive_->Submit(transfers, end);
     });
   }
+}
+
+// Until its last block lands, the drive has the summary before. It counts as one write all the while, so no
+// later summary of its segment can overtake it.
+void DiskLog::SubmitLastBlockLast(const Drive::Transfer& write, const Drive::Done& end) {
+  const auto submit_and = [this, end](const Drive::Transfer& step, const Drive::Done& then) -> Drive::Done {
+    return [this, end, step, then](int error) {
+      writes_still_ = 0;
+      error != 0 ? end(error) : drive_->Submit({step}, then);
+    };
+  };
+  const size_t rest = write.bytes.size() - kBlockBytes;
+  const Drive::Transfer last{Drive::Transfer::kWrite, write.offset + rest, write.bytes.subspan(rest)};
+  drive_->Submit({{Drive::Transfer::kWrite, write.offset, write.bytes.first(rest)}},
+                 submit_and({Drive::Transfer::kFlush}, submit_and(last, end)));
 }
 
 // One that fails costs only its own object's move. From the second such object on, the far side of the log is

@@ -134,9 +134,12 @@ class DiskLog {
   };
   // Adjacent blocks of one segment.
   struct Write {
+    enum Order { kAnyOrder, kLastBlockLast };  // In which they become durable.
+
     uint64_t offset = 0;
     BlockBuffer buffer;
     size_t blocks = 0;
+    Order order = kAnyOrder;
     std::vector<std::pair<std::shared_ptr<Saving>, bool>> objects = {};  // And whether each ends here.
     // They fill parts of the buffer first.
     std::vector<std::pair<std::shared_ptr<Saving>, Drive::Transfer>> reads = {};
@@ -179,11 +182,12 @@ class DiskLog {
   void WriteLabelFrame(const Label& label, const Drive::Done& then);
   void EndLabel(uint64_t number, uint64_t saves, int error);
   void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
-  void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
+  void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then, Write::Order order = Write::kAnyOrder);
   Drive::Done FlushAnd(Drive::Done then);
   Drive::Done Awaited(Drive::Done done);
   void NoteWriteError(int error);
   void Submit(const std::shared_ptr<Write>& write);
+  void SubmitLastBlockLast(const Drive::Transfer& write, const Drive::Done& end);
   void SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
                       const std::function<void()>& then);
   void Retire();

@@ -189,8 +189,7 @@ size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t 
 BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
                           std::span<const Listing> listings) {
   disk::Summary summary;
-  *summary.mutable_start() = StartOf(geometry, start);
-  for (const auto& [holding, manifest, fragments, id, moved_from, used] : listings) {
+  for (const auto& [holding, manifest, fragments, id, moved_from, used] : std::views::reverse(listings)) {
     disk::Summary::Object& object = *summary.add_objects();
     object.set_serial(id.serial);
     object.set_key(holding.key);
@@ -215,7 +214,9 @@ BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
       added.set_serial(earlier.serial);
     }
   }
-  return Frame(summary.SerializeAsString());
+  disk::Summary end;  // A message's fields may come in any order.
+  *end.mutable_start() = StartOf(geometry, start);
+  return Frame(summary.SerializeAsString() + end.SerializeAsString());
 }
 
 std::optional<std::vector<Listing>> DecodeSummary(ConstBuffer frame, const Geometry& geometry,

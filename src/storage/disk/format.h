@@ -11,6 +11,11 @@
 // places in turn, so one that is torn leaves the other. If the end of a place cannot be written, its label
 // ends in the middle. The three messages of disk.proto are each in a *frame*: whole blocks that end with the
 // message, its length, the format's version, a checksum and a magic number.
+//
+// A summary has one place, and grows downwards: its newest listing comes first, so a longer one ends with the
+// message of the one before. Its last block, which has its length and checksum, is written once the others
+// are durable. So if a loss of power leaves each block old or new, it leaves one of the two summaries whole.
+// Readers take listings in any order.
 #pragma once
 
 #include <optional>

@@ -520,7 +520,7 @@ TEST_F(StoreWithDisk, ACrashAtAnyMomentLeavesNothingListedThatWasOverwrittenOrDr
   }
 }
 
-TEST_F(StoreWithDisk, ATornLabelLeavesTheOneBeforeAndATornSummaryCostsItsSegment) {
+TEST_F(StoreWithDisk, ATornLabelLeavesTheOneBeforeAndARottenSummaryCostsItsSegment) {
   Start(4 * kMiB, 16 * kMiB);
   while (puts_ < 100) Put();
   Label("first");
@@ -544,6 +544,79 @@ TEST_F(StoreWithDisk, ATornLabelLeavesTheOneBeforeAndATornSummaryCostsItsSegment
   const uint64_t next = Put();
   PushOut(next);
   EXPECT_TRUE(ReadFromDisk(next));
+}
+
+// After each step of the drive, it looks at what a loss of power could leave, and then goes on.
+class StoreWithTornWrites : public StoreWithDisk {
+ protected:
+  StoreWithTornWrites() { Start(4 * kMiB, 16 * kMiB); }
+
+  void Step() {
+    FakeDrive& drive = *drives_[0];
+    const size_t next = random_() % drive.pending.size();
+    for (const auto& [direction, offset, bytes] : drive.pending[next].first) {
+      if (direction == FakeDrive::Transfer::kFlush) unflushed_.clear();
+      if (direction != FakeDrive::Transfer::kWrite) continue;
+      for (uint64_t at = offset; at < offset + bytes.size(); at += storage::kBlockBytes)
+        unflushed_[at].emplace_back(&drive.bytes[at], &drive.bytes[at] + storage::kBlockBytes);
+    }
+    drive.RunOne(next);
+    const uint64_t last_label = store_->disk()->tier().logs()[0]->labelled();
+    for (int cut = 0; cut < 4 && last_label > 0; ++cut) {
+      const std::set<Version> found = FoundAfterALossOfPower();
+      for (const uint64_t number : named_by_.at(last_label))
+        ASSERT_TRUE(found.contains(VersionFor(number))) << number << " of " << puts_;
+    }
+  }
+
+  std::set<Version> FoundAfterALossOfPower() {
+    FakeDrive torn(0);
+    torn.bytes.swap(drives_[0]->bytes);
+    std::vector<std::pair<uint64_t, Bytes*>> lost;
+    for (auto& [offset, earlier] : unflushed_) {
+      if (random_() % 2 == 0) lost.emplace_back(offset, &earlier[random_() % earlier.size()]);
+    }
+    const auto swap_lost = [&] {
+      for (const auto& [offset, block] : lost)
+        std::swap_ranges(block->begin(), block->end(), &torn.bytes[offset]);
+    };
+    swap_lost();
+    std::set<Version> found;
+    storage::Rereads rereads(torn, [] {});
+    storage::ScanDrive(
+        torn, rereads, {}, [] {},
+        [&](const storage::Scanned& scanned) {
+          for (const storage::Listing& listing : scanned.listings) found.insert(listing.holding.version);
+        });
+    torn.Run();
+    swap_lost();
+    torn.bytes.swap(drives_[0]->bytes);
+    return found;
+  }
+
+  // Labels, saves and the ends of segments overlap. The log does not come round, so nothing is evicted.
+  void PutAmongLabels() {
+    while (puts_ < 350 && !HasFatalFailure()) {
+      PutAlone(30'000, std::string(700, 'a'));  // A summary grows by a block with every five.
+      if (random_() % 4 == 0) {
+        BeginLabels();
+        named_by_[labels_] = Saved();
+      }
+      for (uint64_t left = random_() % 12; left > 0 && !drives_[0]->pending.empty() && !HasFatalFailure();
+           --left)
+        Step();
+    }
+  }
+
+  std::map<uint64_t, std::vector<Bytes>> unflushed_;  // What each block held before, by offset.
+  std::map<uint64_t, std::set<uint64_t>> named_by_;   // By label.
+};
+
+TEST_F(StoreWithTornWrites, WhatWasLabelledOutlivesALossOfPowerAtAnyMoment) {
+  ASSERT_NO_FATAL_FAILURE(PutAmongLabels());
+  const storage::DiskLog& log = *store_->disk()->tier().logs()[0];
+  EXPECT_GT(log.segments_of_this_run(), 3U);
+  EXPECT_GT(named_by_.at(log.labelled()).size(), 120U);
 }
 
 // Two copies of a drive go their own ways, and put objects in the same places.
