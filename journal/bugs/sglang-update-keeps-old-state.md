@@ -14,4 +14,5 @@ The wait has a limit, 10 s more than the longest timeout, because state that is 
 
 **Not changed.** A `/flush_cache` of its own, or `release_memory_occupation`, is still refused while a save is under way. Each then changes nothing, says so, and can be sent again.
 
-**Test.** `test_an_update_empties_the_engines_cache_though_saves_are_stuck` failed before.
+**Test.** `test_an_update_empties_the_engines_cache_though_saves_are_stuck` failed before. By hand, an update in a pause with a stuck load succeeded too.
+Several ranks were not run: SGLang does not start with two on a CPU here.

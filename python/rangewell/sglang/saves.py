@@ -11,6 +11,7 @@ A match or a load also locks the pages before its own. Those are given up next, 
 import contextlib
 import functools
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -29,6 +30,9 @@ class Saves:
         self._copies = False
         self._current = 0  # SGLang's ids, which only grow.
         self._last_given_up = -1
+        self.queued_at: float | None = (
+            None  # When the running save locked its pages, as a `time.monotonic()`.
+        )
 
     def give_up(self, cache: UnifiedRadixCache) -> bool:
         """Whether that unlocked anything. All ranks agree, however far their own saves have come."""
@@ -45,7 +49,8 @@ class Saves:
         return True
 
     @contextlib.contextmanager
-    def running(self, operation: int, policy: str) -> Iterator[None]:
+    def running(self, operation: int, policy: str, waited: float = 0.0) -> Iterator[None]:
+        self.queued_at = time.monotonic() - waited
         self._current, self._copies = operation, policy == "write_back"
         with contextlib.nullcontext() if self._copies else self._in_place:
             yield
@@ -86,7 +91,9 @@ def watched_saves() -> Saves:
     )
 
     def watch_and_save(controller: HiCacheController, operation: Any) -> None:
-        with saves.running(operation.id, controller.write_policy):
+        with saves.running(
+            operation.id, controller.write_policy, time.perf_counter() - operation.enqueue_time
+        ):
             save(controller, operation)
 
     def make_room_and_copy(cache: UnifiedRadixCache, action: Any, write_back: bool = False) -> Any:

@@ -20,11 +20,12 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.mem_cache.pool_host import HostKVCache
 from sglang.srt.model_loader.utils import get_resolved_model_impl
 
+import rangewell
 from rangewell import kv
 from rangewell.kv import rotary, settings
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
-from rangewell.sglang import host
+from rangewell.sglang import host, matches
 from rangewell.sglang.chains import Chains
 from rangewell.sglang.deadlines import LoadDeadlines
 from rangewell.sglang.events import Events
@@ -71,6 +72,7 @@ class RangewellStorage(HiCacheStorage):
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
         self._saves = watched_saves()
+        matches.install()
         # State from a prefill engine or an external cache may be of other weights, and SGLang does not tell
         # which pages hold that, or were computed on top of it.
         self._knows_origins = not (
@@ -121,11 +123,12 @@ class RangewellStorage(HiCacheStorage):
     ) -> PoolTransferResult:
         """The same, and after which of those pages the windows and recurrent layers can resume."""
         result, began = PoolTransferResult.empty(), time.monotonic()
-        if not self._weights.trusted:
+        deadline = matches.queued_at() + self._settings.match_timeout
+        if not self._weights.trusted or began >= deadline:
             return result
         with (
             self._warnings.guard("Rangewell could not match a prompt, so it will be computed"),
-            self._link.asking("matches", began + self._settings.match_timeout) as (chains, deadline),
+            self._link.asking("matches", deadline) as (chains, deadline),
         ):
             match, first = self._find(chains, keys, extra_info, deadline)
             held = {PoolName.KV: match.blocks - first}
@@ -260,7 +263,10 @@ class RangewellStorage(HiCacheStorage):
         began, new, done = time.monotonic(), 0, False
         with self._warnings.guard("Rangewell did not save a prefix"):
             self._saves.check()
-            with self._link.asking("saves", began + self._settings.save_timeout) as (chains, deadline):
+            deadline = (self._saves.queued_at or began) + self._settings.save_timeout
+            if began >= deadline:  # The pool was not asked, so the breaker learns nothing.
+                raise rangewell.Timeout("the save's time ran out while it waited behind others")
+            with self._link.asking("saves", deadline) as (chains, deadline):
                 new, done = save(chains, deadline), True
         self._metrics.record_save(new, new * layout.block_bytes, time.monotonic() - began, not done)
         return [done] * pages

@@ -41,6 +41,7 @@ class SglangServer(Server):
             command += ["--hicache-storage-backend-extra-config", json.dumps(_BACKEND | settings)]
         self._hold = folder / "hold"
         self._hold_saves = folder / "hold-saves"
+        self._hold_matches = folder / "hold-matches"
         environment = {
             "PYTHONPATH": os.pathsep.join(
                 map(str, with_plugins(folder, "sglang.srt.plugins", "sglang_host"))
@@ -49,6 +50,7 @@ class SglangServer(Server):
             "TRITON_INTERPRET": "1",
             "HOLD_LOADS": str(self._hold),
             "HOLD_SAVES": str(self._hold_saves),
+            "HOLD_MATCHES": str(self._hold_matches),
         }
         http = httpx.Client(base_url=f"http://{address}", timeout=PATIENCE, trust_env=False)
         http.headers["Authorization"] = f"Bearer {_ADMIN_KEY}"
@@ -67,6 +69,9 @@ class SglangServer(Server):
 
     def loads_held(self) -> contextlib.AbstractContextManager[None]:
         return existing(self._hold)
+
+    def matches_held(self) -> contextlib.AbstractContextManager[None]:
+        return existing(self._hold_matches)
 
     def saves_held(self) -> contextlib.AbstractContextManager[None]:
         return existing(self._hold_saves)

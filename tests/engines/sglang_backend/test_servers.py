@@ -161,3 +161,30 @@ def test_a_load_that_has_queued_for_all_of_its_time_is_computed(site):
     assert (generation.tokens, generation.loaded) == (expected, 0)
     site.second.empty_own_cache()
     assert site.second.submit(prompt).loaded == 640 - PAGE
+
+
+@pytest.mark.parametrize("running_site", [in_one_process("sglang", *SITES[0])], indirect=True)
+def test_a_match_that_has_queued_for_all_of_its_time_is_a_miss(site: Site) -> None:
+    prompt = random_tokens("queued match", 640)
+    expected = site.fill(prompt)
+    with site.second.matches_held():
+        generation = site.second.submit(prompt)
+        generation.wait_for("is held by HOLD_MATCHES")
+        time.sleep(SETTINGS["match_timeout"])  # As if behind the slow matches of other requests.
+    assert (generation.tokens, generation.loaded) == (expected, 0)
+    assert not generation.logged("has suspended matches")
+    site.second.empty_own_cache()
+    assert site.second.submit(prompt).loaded == 640 - PAGE
+
+
+@pytest.mark.parametrize("running_site", [in_one_process("sglang", *SITES[0])], indirect=True)
+def test_a_save_that_has_queued_for_all_of_its_time_is_dropped(site: Site) -> None:
+    prompt = random_tokens("queued save", 640)
+    with site.first.saves_held():
+        generation = site.first.submit(prompt)
+        assert generation.tokens
+        generation.wait_for("is held by HOLD_SAVES")
+        time.sleep(SETTINGS["save_timeout"])  # As if behind the slow saves of other requests.
+    site.first.empty_own_cache()
+    assert not generation.logged("saved") and not generation.logged("has suspended saves")
+    assert site.fill(prompt) == generation.tokens

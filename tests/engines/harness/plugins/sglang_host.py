@@ -46,15 +46,20 @@ def patch() -> None:
     MambaPoolHost._copy_tensor_pf_lf = staticmethod(_load_recurrent)
     MambaPoolHost._copy_tensor_all_layers_lf_pf = staticmethod(_back_up_recurrent)
 
-    # The tests break the pool between a match and its load, and let saves queue up.
+    # The tests break the pool between a match and its load, and let matches and saves queue up.
     HiCacheController._page_transfer = _held_by("HOLD_LOADS", HiCacheController._page_transfer)
     HybridCacheController._page_backup = _held_by("HOLD_SAVES", HybridCacheController._page_backup)
+    HybridCacheController._storage_hit_query = _held_by(
+        "HOLD_MATCHES", HybridCacheController._storage_hit_query
+    )
 
 
 def _held_by(variable: str, transfer: Callable[..., object]) -> Callable[..., object]:
     """Transfers wait for as long as the file exists that this variable names."""
 
     def transfer_when_allowed(*arguments: object) -> object:
+        if os.path.exists(os.environ[variable]):
+            print(f"Rangewell is held by {variable}", flush=True)
         while os.path.exists(os.environ[variable]):
             time.sleep(0.01)
         return transfer(*arguments)
