@@ -35,3 +35,9 @@ A third tester, a model, lost 205 to 224 of 380 new objects to two bad sectors, 
 **The cost.** One more read, of at most 1 MiB, for each such move. Objects in a stretch that fails only for a moment, while the far side reads, are not carried on. A bad block at the probe's place still rests the drive.
 
 **The tests.** `SoDoSeveralApartOrInARow` failed without the fix. `NorDoThoseOfADriveThatFailsMostReadsOrReadsOnlyItsLabels` guards the other side, and passed before it too.
+
+## What that broke in turn
+
+A tester of this fix, a model, had 100 MiB of a full drive of 256 MiB fail their reads for 2 s. That lost 409 and 416 of 1,112 objects, against 31 before the fix, and 41 with no fault. Each probe succeeded, so the log ran through the whole stretch.
+
+Every sixteenth unreadable move in a row now rests the drive too. `NorDoThoseOfALongStretchThoughTheFarSideCanBeRead` failed before that. A lasting bad stretch of that many objects rests the drive once for each sixteen.

@@ -28,7 +28,14 @@ That was not enough after a loss of power, on two seeds of four: the node's earl
 
 **The test.** `ADrainAlsoFailsAtANewAddressIfItsNodeMissesOne`. It failed without either half of the fix.
 
+**What it broke.** A tester of the fix, a model, drained a node that had never had its `--disk` folder, while another was restarting. The message said that the node lacked "a drive that it had", and advised `forget absent`. That cost the other node 400 objects.
+The message now says that the drive only may be its own, to start the nodes that are down first, and what the command gives up. The drain still fails: exempting a restarting node's drives would also exempt those of the drained node's earlier address.
+Only the words changed, so no test was added.
+
 ## Still open
 
 A node at a new address that has skipped nothing is still called empty. It has made a new file where its SSD should be, or the drive was taken out of `--disk`. The pool goes on awaiting the drive, and `status` names it.
 Counting blank drives too would fail the drain of every node in its first run while any other is down. `ButThereItStillSucceedsIfItsNodeMissesNone` shows it.
+
+After a wipe, or a restore to before the drive's first use, the log no longer names the drive, and the drain succeeds. The same tester left 151 of 1,200 objects behind so. `SoItStillDoesAfterAWipe` shows it.
+Failing whenever a node has skipped a drive and the log awaits unnamed nodes was weighed, and not built. After any wipe, each diskless host of `deploy/` could then be drained only after `forget absent`, which destroys.

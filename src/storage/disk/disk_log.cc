@@ -17,6 +17,7 @@ constexpr Duration kSpentFor = 10s;
 constexpr int kFailuresOfABadBlock = 3;
 // Every save waits behind these reads, so they cannot be tried for as long as a reader's.
 constexpr int kTriesToMove = 3;
+constexpr int kMostUnreadableInARow = 16;
 
 // Copies blocks of an object as the format has them.
 void CopyBlocks(const StoredObject& object, uint64_t first, Buffer into) {
@@ -409,11 +410,15 @@ void DiskLog::SubmitLastBlockLast(const Drive::Transfer& write, const Drive::Don
 }
 
 // One that fails costs only its own object's move. From the second such object on, the far side of the log is
-// read too. If that fails the drive rests, or moves in vain could overwrite all of it. `then` has the buffer.
+// read too. If that fails, or many do in a row, the drive rests, or moves in vain could overwrite much of it.
+// `then` has the buffer.
 void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
                              const std::function<void()>& then) {
   drive_->Submit({read}, [this, saving, read, tries, then](int error) {
-    if (error == 0) return then();
+    if (error == 0) {
+      unreadable_in_a_row_ = 0;
+      return then();
+    }
     ++counters_.errors;
     if (tries > 1) return SubmitMoveRead(saving, read, tries - 1, then);
     saving->failed = true;
@@ -423,9 +428,9 @@ void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive:
       then();
     };
     const Time now = owner_.Now();
-    if (std::exchange(saving->job.unreadable, true) ||
-        now >= std::exchange(unreadable_at_, now) + kDriveRestsFor)
-      return end(0);
+    if (std::exchange(saving->job.unreadable, true)) return end(0);
+    if (++unreadable_in_a_row_ % kMostUnreadableInARow == 0) resting_until_ = now + kDriveRestsFor;
+    if (now >= std::exchange(unreadable_at_, now) + kDriveRestsFor) return end(0);
     const uint64_t far = geometry_.OffsetOf(segments_begun_ + geometry_.segment_count / 2, 0);
     drive_->Submit({{Drive::Transfer::kRead, far, read.bytes}}, end);
   });

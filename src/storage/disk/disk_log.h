@@ -257,7 +257,8 @@ class DiskLog {
   KeptLabel durable_;         // Without a frame.
   bool moves_unflushed_ = false;
   Time unreadable_at_ = kLongAgo;  // When a move last was.
-  std::set<Version> suspects_;     // Those that are being read again.
+  int unreadable_in_a_row_ = 0;
+  std::set<Version> suspects_;  // Those that are being read again.
   bool probing_ = false;
   Rereads rereads_;
 

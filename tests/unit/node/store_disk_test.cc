@@ -854,6 +854,20 @@ TEST_F(StoreWithDisk, NorDoThoseOfADriveThatFailsMostReadsOrReadsOnlyItsLabels) 
   }
 }
 
+TEST_F(StoreWithDisk, NorDoThoseOfALongStretchThoughTheFarSideCanBeRead) {
+  Start(4 * kMiB, 32 * kMiB);
+  while (puts_ < 400) Put();
+  for (const uint64_t number : Saved()) store_->Open(VersionFor(number), Store::kRead);
+  const size_t saved = Saved().size();
+  const storage::Geometry& geometry = store_->disk()->tier().logs()[0]->geometry();
+  std::set<uint64_t> probed;
+  for (uint64_t segment = 0; segment < geometry.segment_count; ++segment)
+    probed.insert(geometry.OffsetOf(segment, 0));
+  drives_[0]->fails_read = [probed](uint64_t offset) { return !probed.contains(offset); };
+  for (int i = 0; i < 60; ++i) Put();
+  EXPECT_GT(Saved().size(), saved * 3 / 4);
+}
+
 TEST_F(StoreWithDisk, OneDamagedCopyKeepsNoOtherInMemory) {
   Start(4 * kMiB, 32 * kMiB);
   Put(), PushOut(Put());

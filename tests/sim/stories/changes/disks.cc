@@ -1173,6 +1173,19 @@ TEST_P(Disks, ButThereItStillSucceedsIfItsNodeMissesNone) {
   ExpectServed(moved);
 }
 
+// A known issue. The repaired log no longer names the drive. The later seeds have no wipe.
+TEST_P(Disks, SoItStillDoesAfterAWipe) {
+  const bool wiped = GetParam() <= 2;
+  BeginWithOneCopy();
+  Program& moved = LeaveOutAtANewAddress(/*missing=*/1, /*blank=*/0);
+  sim->RunFor(kCheckpointed);
+  if (wiped) sim->ReplaceLedger({});
+  sim->RunFor(kCheckpointed);
+  EXPECT_EQ(Drain(moved).ok(), wiped);
+  StartFromBackup(moved);
+  ExpectServed(moved);
+}
+
 TEST_P(Disks, OneThatComesBackCostsItsFellowNothing) {
   BeginWithOneCopy(/*drives=*/2);
   PutUntil([&] { return holder->node->stats().demotions >= 30; });
