@@ -38,3 +38,16 @@ The second was less of a loss than it looked. With a remove that waits for no le
 | Planted bugs | None is gone. Three follow their code, and do the same harm |
 | `plant.py` and `catchers.json` | A last catcher that passes leads to the whole run. A script confirmed that each of the 251 exists, and is also run on the tree with no bug |
 | `bench/figures/figures.yaml` | Newer results, with the same targets. No checker in `bench` or `src/bench` changed |
+
+## Later changes, up to `116883bf`
+
+None is weaker without a right reason. No checker or allowance changed.
+
+| What | Verdict |
+| --- | --- |
+| `ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs` | **Stricter.** Its old steps now run with no date, as `...OnlyServersThatHaveRestartedKnewTheLostEpochs`, which fails all 4 seeds if `lost_epoch` is not written. The dated story also has ignorant servers, and fails all 4 if only the date is taken out. Seed 312 and its check are unchanged. The fix [leaves more open](bugs/epoch-used-again-after-a-wipe.md#still-open) than it first said |
+| `ASecondWipeDoesNotCountTheRecalledBatchAsMissed` | **Stricter.** It has the steps of `ButASecondWipeStill...`, and now forbids the harm on every seed |
+| `ButARepairStillFindsNoRoomBesideIt` | **Another workload, for a right reason.** It asserts a known harm, which two fixes [made harder to reach](bugs/copies-took-all-that-was-saved.md). Its assertion and its control are the same. No test keeps the old case, with objects of 3 MiB, from getting worse again |
+| `ATornLabelLeavesTheOneBeforeAndARottenSummaryCostsItsSegment` | Only its name changed |
+| The planted recall of tombstones with a new date | It follows its code |
+| `Program::missing_drives`, and SGLang's held matches | Off unless a test sets them |

@@ -22,3 +22,6 @@ The change gave seed 312 another run, so its passing shows nothing. The story is
 
 If no running server knew the epochs either, and the date is behind them, the put still looks later than the remove. It takes `rangewell forget witnesses`, which accepts that risk. The pool cannot tell this from a put that did come later, in a history that began blind.
 Story: `ButWithAWrongDateAnOperatorWhoForgetsTheWitnessesStillUndoesIt`. The ordinary seeds could meet this case too.
+
+The second reader of changed tests, a model, found that this is wider: a server that knows the epochs helps only if it joins before the log is repaired. A tenure that has begun keeps its low epoch, even for removes made after that server is back.
+Story: `ItIsAlsoUndoneIfTheOnlyServerThatKnewTheLostEpochsWasPausedThroughTheRepair`. Ending each tenure whose epoch is not above `lost_epoch` might save those later removes. That was not tried.

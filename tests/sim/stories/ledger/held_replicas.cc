@@ -348,6 +348,30 @@ TEST_P(HeldReplicas, ButWithAWrongDateAnOperatorWhoForgetsTheWitnessesStillUndoe
   sim.reset();
 }
 
+// A known issue. The server that knows them is back before the remove, but the log has its epoch by then.
+TEST_P(HeldReplicas, ItIsAlsoUndoneIfTheOnlyServerThatKnewTheLostEpochsWasPausedThroughTheRepair) {
+  Begin({.nodes = 2, .shards = 1});
+  for (int i = 0; i < 6; ++i) RestartMetas(), sim->RunFor(8s);
+  Put("k");
+  version = Latest("k").version;
+  Program &away = sim->nodes()[0], &emptied = sim->nodes()[1];
+  CutFromMetas(away);
+  sim->Kill(emptied);
+  sim->Pause(sim->metas()[1]);
+  Restart(sim->metas()[0]), sim->RunFor(500ms);
+  sim->ReplaceLedger({}), sim->RunFor(500ms);
+  Restart(sim->metas()[0]), sim->RunFor(1s);
+  sim->Start(emptied), sim->RunFor(20s);
+  sim->Resume(sim->metas()[1]), sim->RunFor(8s);
+  EXPECT_CODE(Remove("k"), kOk);
+  Heal(), sim->RunFor(20s);
+  EXPECT_FALSE(away.Holds(version));
+  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  sim->RunFor(20s);
+  EXPECT_TRUE(away.Holds(version));
+  sim.reset();
+}
+
 // A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
 TEST_P(HeldReplicas, ARepairedLogStoresNoAddressesInItsViews) {
   Begin({.metas = 1, .spare_metas = 1, .shards = 1});
