@@ -212,6 +212,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [damaged-key-out-of-order.md](bugs/damaged-key-out-of-order.md): One flipped bit in a SQLite ledger's file lost a shard, stopped the pool, or undid removes
 - [damaged-ledger-value.md](bugs/damaged-ledger-value.md): One flipped bit in the ledger's map emptied the pool, and one in a record wedged its key
 - [damaged-manifest.md](bugs/damaged-manifest.md): A replica whose checksums were damaged was never dropped
+- [damaged-map-stops-the-pool.md](bugs/damaged-map-stops-the-pool.md): A map that is damaged while no server runs stops the pool (open)
 - [damaged-memory-dropped-the-disks-copy.md](bugs/damaged-memory-dropped-the-disks-copy.md): Damage in memory also dropped the sound copy on a drive
 - [damaged-opening-denied.md](bugs/damaged-opening-denied.md): One flipped bit in a client's opening was reported as *denied*
 - [damaged-requests.md](bugs/damaged-requests.md): One flipped bit in a request read the wrong bytes
@@ -531,6 +532,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
+- [sglang-matches-queue.md](bugs/sglang-matches-queue.md): With a slow meta server, SGLang's requests waited for each other's matches
+- [sglang-saves-queue.md](bugs/sglang-saves-queue.md): SGLang's saves held its memory for many times `save_timeout`
 - [sglang-update-keeps-old-state.md](bugs/sglang-update-keeps-old-state.md): With nodes paused, SGLang kept the old weights' state through an update
 - [sglang-write-back-died-in-a-stall.md](bugs/sglang-write-back-died-in-a-stall.md): SGLang with `write_back` ended itself when the pool stalled
 - [shards-moved-back-too-soon.md](bugs/shards-moved-back-too-soon.md): Shards moved back before the waiting puts had been served
@@ -587,8 +590,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [three-blocks-for-just-over-one.md](bugs/three-blocks-for-just-over-one.md): The room for copies ignored that 4,097 bytes take three blocks
 - [tighter-quotas-evicted.md](bugs/tighter-quotas-evicted.md): Tighter quotas made drains and reads cost objects
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
-- [torn-summary-lost-labelled-objects.md](bugs/torn-summary-lost-labelled-objects.md): A loss of power lost objects that were labelled long before
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
+- [torn-summary-lost-labelled-objects.md](bugs/torn-summary-lost-labelled-objects.md): A loss of power lost objects that were labelled long before
 - [touch-did-not-move-the-young.md](bugs/touch-did-not-move-the-young.md): A namespace at its quota evicted first what it had just touched
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit
 - [transformers-example-followed-the-models-settings.md](bugs/transformers-example-followed-the-models-settings.md): The transformers example gave wrong tokens for some models' own settings

@@ -192,8 +192,8 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
     next_complaint_ = loop_.Now() + kComplainEvery;
     return spdlog::error(
         "the pool's map in the ledger is damaged, or of another release. Unless another meta server mends "
-        "it, "
-        "`rangewell init --replace` begins a new, empty pool");
+        "it, stop them all and start them on an empty ledger, which keeps the nodes' objects. Or `rangewell "
+        "init --replace` begins a new, empty pool");
   }
   // Writes whose answers were lost can bring a restored ledger's revision up again, but not its map.
   if (map_.pool_id() != 0 && (lost_writes || !stored.map || !Continues(*stored.map, map_))) DistrustLedger();
