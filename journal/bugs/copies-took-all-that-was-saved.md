@@ -32,6 +32,21 @@ A promotion cannot wait for a save, so it leaves half as much.
 
 **Test.** `ABurstOfATwelfthOfMemoryEvictsNothingWithOrWithoutThem` has 8 evictions if copies leave a 32nd. `ButARepairStillFindsNoRoomBesideIt` now needs objects of a quarter of memory to show its bug, where 3/16 did.
 
+## A drain then found no room
+
+**Found by.** A tester of those two fixes, a model. A drain of 64 MiB onto 128 MiB of full memory and a 96 MiB drive exited with 3, and left 21 MiB, just after a put of 30 MiB that was removed again. With no large put and a 32 MiB drive, it left 3 MiB of 12. Both had finished before. Nothing was lost.
+
+**Cause.** Copies take no more than the drives have free. What was saved further ahead for them filled the drive, and then stayed in both tiers.
+
+**Fix.** That lead is now no more than the drives have free, so it runs out as they fill. Both drains finish, and the bursts above still lose nothing.
+The tester proposed to let copies take what is saved beyond the eighth, whatever is free. I did not build that. By reading, each put onto a full drive saves some beyond the eighth, a copy would take it, and the next put would overwrite that much more.
+
+**Cost.** Beside a nearly full drive, copies wait for saves more often. They may also wait until a large put is 10 s old.
+
+**Test.** `CopiesUseWhatWasSavedForThemBeforeTheDriveIsFull`. It first made its large put into full memory, which evicts with no copy at all, so that put now comes first.
+
 ## Still open
 
 A put of over about a tenth of memory can still evict beside copies if none as large came lately, as `ButALargePutAfterAPauseStillEvictsBesideCopies` shows. By reading, so can a burst of over a 20th just after promotions.
+
+By reading, the copies' lead still stays unused if the drives' room ends all at once, as when their budget for writes is spent.

@@ -50,7 +50,9 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
   const DiskTier::Amount coming =
       tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() + tier_.held_up() : tier_.declined());
   const size_t ahead = PagesAhead();
-  const size_t wanted = 2 * page_count + ahead + (saving == kForCopy ? ahead / 2 + PagesOfLargePut() : 0);
+  // Copies take nothing once the drives are full, so their own lead must have run out by then.
+  const size_t lead = saving == kForCopy ? std::min(ahead / 2 + PagesOfLargePut(), FreePagesOnDrives()) : 0;
+  const size_t wanted = 2 * page_count + ahead + lead;
   const bool lacks_pages =
       store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < wanted;
   const storage::Allowance& allowance = store_.allowance_;
@@ -122,6 +124,10 @@ size_t Store::Disk::PagesKeptForPuts() const {
   return std::max(PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve()), PagesOfLargePut());
 }
 
+size_t Store::Disk::FreePagesOnDrives() const {
+  return tier_.FreeBytes(store_.arena_->page_size()) / store_.arena_->page_size();
+}
+
 bool Store::Disk::CanSaveForCopies() const {
   return tier_.FreeBytes(store_.arena_->page_size()) > 0 &&
          tier_.declined().pages < store_.arena_->page_count() / kMaxDeclinedOneIn &&
@@ -129,7 +135,7 @@ bool Store::Disk::CanSaveForCopies() const {
 }
 
 Store::Disk::ForCopies Store::Disk::RoomForCopies() const {
-  const size_t free = tier_.FreeBytes(store_.arena_->page_size()) / store_.arena_->page_size();
+  const size_t free = FreePagesOnDrives();
   const auto beyond = [](size_t amount, size_t kept) { return amount - std::min(amount, kept); };
   const auto takeable = [&](size_t pages) { return std::min(free, beyond(pages, PagesKeptForPuts())); };
   const size_t now = takeable(tier_.saved().pages);

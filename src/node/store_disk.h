@@ -104,6 +104,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   size_t PagesOfLargePut() const;
   size_t PagesAhead() const;
   size_t PagesKeptForPuts() const;
+  size_t FreePagesOnDrives() const;
   bool CanSaveForCopies() const;
   storage::EvictionPolicy::Choice ChooseToSave(const Arrival& arrival, size_t page_count,
                                                storage::DiskTier::Saving saving);

@@ -237,6 +237,27 @@ TEST_F(RoomTest, AndForOneAsLargeAsARecentOneWithoutStopping) {
   }
 }
 
+TEST_F(RoomTest, CopiesUseWhatWasSavedForThemBeforeTheDriveIsFull) {
+  for (const bool large_put : {false, true}) {
+    store_.reset(), drives_.clear(), written_ = 0;
+    Start(64 * kMiB, {48 * kMiB});
+    if (large_put) {
+      size_ = 15 * kMiB;
+      Put(1);
+      store_->Drop(KeyFor(0), VersionFor(0));
+      size_ = kSize;
+    }
+    Put(600);
+    Copy();
+    now_ += 1min;
+    Copy();
+    const uint64_t in_both_tiers = store_->disk()->tier().saved().count * kSize;
+    EXPECT_LT(in_both_tiers, store_->capacity() / 8) << large_put;
+    EXPECT_GT(store_->stats().disk_bytes, 40 * kMiB) << large_put;
+    EXPECT_EQ(evictions(), 0U) << large_put;
+  }
+}
+
 // A known issue.
 TEST_F(RoomTest, ButALargePutAfterAPauseStillEvictsBesideCopies) {
   Start(16 * kMiB, {64 * kMiB});
