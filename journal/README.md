@@ -499,6 +499,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [restart-evicted-for-the-allowance.md](bugs/restart-evicted-for-the-allowance.md): A restart evicted objects for the allowance of keys and attributes
+- [restart-shed-objects-in-use.md](bugs/restart-shed-objects-in-use.md): A restart shed the spares of objects in use
 - [restarted-hung-node-kept-out.md](bugs/restarted-hung-node-kept-out.md): A hung node that was restarted was kept out for 7 s
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
 - [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory was believed, and removed objects returned

@@ -450,10 +450,11 @@ void Store::Clear() {
   }
 }
 
-void Store::Adopt(const Holding& holding, Pin object, uint32_t followers) {
+void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read) {
   arena_->NoteNamespace(object->name_space());
   Replica::Ptr record = Replica::From(holding);
   record->NoteFollowers(followers);
+  if (being_read) record->ExpectReads(hooks_.now());
   std::lock_guard lock(mutex_);
   Replica* replica = index_.Add(std::move(record));
   if (replica == nullptr) return;

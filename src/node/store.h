@@ -270,12 +270,12 @@ class Store {
 
   // For what the process before this one held. Replicas come complete, the least recently used first.
   // None is evicted for another, even past the allowance.
-  void Adopt(const Holding& holding, Pin object, uint32_t followers);
+  void Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read);
   void ObserveRecovery(uint32_t shard) const;       // Tells the observer of each of its replicas.
   void EndAdopting(std::vector<Holding> failures);  // As RecentFailures gave them.
   // For the process after this one. Shows each replica that is in memory, and frees its record, but not its
   // pages. The store is then empty, and of no further use.
-  void Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&)> visit);
+  void Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&, Time now)> visit);
   // Until that is over, Begin must give null, since any page may turn out to be taken.
   void SetAdopting(bool adopting) { adopting_ = adopting; }
 

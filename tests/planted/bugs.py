@@ -1535,6 +1535,12 @@ BUGS = [
         "",
     ),
     Bug(
+        "restarts: what was being read is forgotten",
+        "src/node/store.cc",
+        "if (being_read) record",
+        "if (being_read && false) record",
+    ),
+    Bug(
         "disks: saves take the budget of a move that is due",
         "src/node/store_disk.cc",
         "if (when == DiskLog::When::kNever) continue;",

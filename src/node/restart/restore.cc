@@ -74,7 +74,7 @@ void Adopt(const kept::Replica& record, Pin object, Store& store) {
   } else {  // A release with other marks left it.
     for (size_t part = 0; part < object->parts().count(); ++part) object->Mark(part);
   }
-  store.Adopt(holding, std::move(object), record.followers());
+  store.Adopt(holding, std::move(object), record.followers(), record.being_read());
 }
 
 void TellOfDrives(const kept::Header& header, Store::Disk& disk) {

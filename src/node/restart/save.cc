@@ -36,10 +36,11 @@ void Describe(const Holding& holding, const StoredObject& object, const storage:
 // The index is about as large as the records, and a node's limit has no room for both. Only whole pages of
 // the heap can be given back, so records go in the order of their addresses, and the trees among them go
 // first.
-void Store::Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&)> visit) {
+void Store::Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&, Time now)> visit) {
   constexpr uint64_t kTrimsPerCapacity = 128;
   std::lock_guard lock(mutex_);
   surrendered_ = true;
+  const Time now = hooks_.now();
   std::vector<std::pair<uintptr_t, Replica*>> by_address;
   by_address.reserve(index_.size());
   index_.ForEach([&](Replica& replica) {
@@ -52,7 +53,7 @@ void Store::Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&
   memory_.ForgetOccupants();
   uint64_t untrimmed = 0;
   for (const auto& [address, replica] : by_address) {
-    if (replica->memory != nullptr) visit(*replica, *memory_.Open(*replica));
+    if (replica->memory != nullptr) visit(*replica, *memory_.Open(*replica), now);
     untrimmed += replica->overhead;
     if (const Pin object = Unlist(*replica, ReplicaEvent::kEvicted)) object->ReleasePages();
     if (untrimmed < std::max(4 * kMiB, capacity() / kTrimsPerCapacity)) continue;
@@ -122,9 +123,10 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
 
   index.Add(header);
   kept::Replica replica;
-  store.Surrender([&](const Replica& record, const StoredObject& object) {
+  store.Surrender([&](const Replica& record, const StoredObject& object, Time now) {
     Describe(record.ToHolding(), object, arena, replica);
     replica.set_followers(record.followers);
+    replica.set_being_read(record.BeingRead(now));
     index.Add(replica);
   });
   Result<io::Descriptor> file = index.Finish();

@@ -16,6 +16,7 @@ constexpr Duration kLongestPauseInARead = 5s;
 // Reads at other copies are reported in batches. A steady two a second never let this count fall below 3.
 constexpr Duration kReadsFadeOver = 2s;
 constexpr double kBeingReadFrom = 3;
+constexpr Duration kReadersReturnIn = 10s;  // From the start of a node, which has yet to join its pool.
 
 // One word names up to four long reads that are under way, by part of their random ids. 0 is a free place.
 using Tags = std::array<uint16_t, 4>;
@@ -47,6 +48,8 @@ void ReadHistory::EndLongRead(uint64_t id) {
   long_read_ = std::bit_cast<uint64_t>(tags);
   if (long_read_ == 0) long_read_until_ = kLongAgo;
 }
+
+void ReadHistory::Expect(Time now) { in_demand_until_ = std::max(in_demand_until_, now + kReadersReturnIn); }
 
 double ReadHistory::recent(Time now) const { return reads_.At(now, kReadsFadeOver); }
 
@@ -108,6 +111,11 @@ void Replica::NoteReads(uint32_t count, Time now, uint64_t long_read, Time deadl
   if (!reads_) reads_ = std::make_unique<ReadHistory>();
   reads_->Add(count, now, long_read, deadline);
   last_used = now;
+}
+
+void Replica::ExpectReads(Time now) {
+  if (!reads_) reads_ = std::make_unique<ReadHistory>();
+  reads_->Expect(now);
 }
 
 void Replica::EndLongRead(uint64_t id) {

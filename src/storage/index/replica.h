@@ -52,6 +52,7 @@ class ReadHistory {
   // will make further requests, until its `deadline` at the latest.
   void Add(uint32_t reads, Time now, uint64_t long_read, Time deadline = kNever);
   void EndLongRead(uint64_t id);
+  void Expect(Time now);
   // About the reads of the last two seconds.
   double recent(Time now) const;
   // Whether it is read twice a second or more, or a long read of it is under way.
@@ -93,6 +94,7 @@ class Replica {
   // Counts as a use too.
   void NoteReads(uint32_t count, Time now, uint64_t long_read = 0, Time deadline = kNever);
   void EndLongRead(uint64_t id);
+  void ExpectReads(Time now);  // It was being read before a restart, and its readers get time to come back.
   const ReadHistory* reads() const { return reads_.get(); }  // Null if it has never been read.
   bool BeingRead(Time now) const { return reads_ && reads_->BeingRead(now); }
   void NoteFollowers(uint32_t count);

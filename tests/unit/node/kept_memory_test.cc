@@ -163,6 +163,20 @@ TEST_P(KeptMemoryBetween, AnySettingsKeepWhatFits) {
   EXPECT_EQ(successor.arena->free_pages(), successor.arena->page_count());
 }
 
+TEST(KeptMemory, WhatWasBeingReadStaysUntilItsReadersHaveHadTimeToReturn) {
+  for (const Duration pause : {1s, 60s}) {
+    Process old(8 * kMiB), successor(8 * kMiB);
+    for (uint64_t number = 1; number <= 7; ++number) old.Put(number, kMiB);
+    for (int i = 0; i < 8; ++i) old.now += 250ms, old.store.Open(Process::VersionOf(1), Store::kRead);
+    successor.now = old.now + 1min;
+    ASSERT_TRUE(successor.Restore(old.Save()).ok());
+    successor.Thaw();
+    successor.now += pause;
+    for (uint64_t number = 8; number <= 11; ++number) ASSERT_TRUE(successor.Put(number, 3 * kMiB));
+    EXPECT_EQ(successor.store.Find(Process::VersionOf(1)).has_value(), pause == 1s);
+  }
+}
+
 TEST(KeptMemory, TheOrderOfEvictionIsKept) {
   Process old(8 * kMiB), successor(8 * kMiB);
   for (uint64_t number = 1; number <= 7; ++number) old.Put(number, kMiB);
