@@ -10,6 +10,8 @@
 A first version also kept an iterator's failure, lest a second try take it for the end. Its test passed without it: such a failure ends the read, with no second try.
 Making a list beforehand would do unbounded work outside the deadline, and on the event loop.
 
+That stand-in made large reads late, and [was replaced](whole-read-frees-its-ranges-late.md).
+
 **The price.** A large whole read into a list of ranges passes each through Python once more: 500,000 took 0.13 s, against 0.05 s (one run, on a busy machine). Tables, strides, small calls and reads of ranges don't.
 
 **Elsewhere.** The other second tries are the binding's own, from a small call to a large one, which draws on nothing before it, and `kv`'s loads, which make their own lists.

@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/time.h"
+#include "tensors.h"
 
 namespace rangewell::python {
 namespace {
@@ -46,10 +47,11 @@ void CheckRangeCount(size_t count) {
   if (count > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
 }
 
-// Declines whatever is irregular, which the general path then converts or explains.
+}  // namespace
+
 std::optional<std::vector<Range>> FromTable(nb::handle ranges, Pace& pace) {
   nb::ndarray<const int64_t, nb::ndim<2>, nb::c_contig, nb::device::cpu> table;
-  if (nb::isinstance<nb::list>(ranges) || !nb::try_cast(ranges, table, /*convert=*/false))
+  if (nb::isinstance<nb::list>(ranges) || !nb::try_cast(WithStrides(ranges), table, /*convert=*/false))
     return std::nullopt;
   const size_t columns = table.shape(1);
   if (columns != 2 && columns != 4) return std::nullopt;
@@ -64,8 +66,6 @@ std::optional<std::vector<Range>> FromTable(nb::handle ranges, Pace& pace) {
   }
   return converted;
 }
-
-}  // namespace
 
 std::string TypeName(nb::handle value) { return nb::inst_name(value).c_str(); }
 

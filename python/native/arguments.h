@@ -21,6 +21,9 @@ std::optional<Version> ToVersion(nb::handle version);
 std::vector<Range> ToRanges(nb::handle ranges, Pace& pace);
 std::string ToKey(nb::handle key, Pace& pace);  // For one of many.
 
+// Declines whatever is irregular, which ToRanges then converts or explains.
+std::optional<std::vector<Range>> FromTable(nb::handle ranges, Pace& pace);
+
 std::string TypeName(nb::handle value);
 
 }  // namespace rangewell::python

@@ -92,7 +92,8 @@ PageTable::PageTable(const nb::list& layers) {
   if (layers.size() == 0) RaiseInvalid("there must be at least one layer");
   for (const nb::handle tensor : layers) {
     nb::ndarray<> array;
-    if (!nb::try_cast(tensor, array, /*convert=*/false) || array.ndim() == 0 || array.size() == 0) {
+    if (!nb::try_cast(WithStrides(tensor), array, /*convert=*/false) || array.ndim() == 0 ||
+        array.size() == 0) {
       RaiseInvalid("a layer must be a writable array or tensor with a row for each page, unlike this " +
                    TypeName(tensor));
     }

@@ -64,11 +64,12 @@ Loans::~Loans() {
 }
 
 std::vector<ConstBuffer> Loans::BorrowToRead(nb::handle buffers, Pace& pace) {
-  return Borrow<ConstBuffer>(buffers, pace);
+  return Borrow<ConstBuffer>(buffers, nullptr, pace);
 }
 
 std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers, Pace& pace) {
-  std::vector<Buffer> borrowed = Borrow<Buffer>(buffers, pace);
+  auto* const kept = nb::isinstance<Destination>(buffers) ? nb::cast<Destination*>(buffers) : nullptr;
+  std::vector<Buffer> borrowed = Borrow<Buffer>(kept ? nb::handle(kept->buffers) : buffers, kept, pace);
   if (gpu_tensor_.is_valid()) {
     std::vector<std::pair<std::byte*, std::byte*>> extents;
     for (const Buffer buffer : borrowed) {
@@ -129,9 +130,10 @@ void Loans::BorrowPages(nb::handle pages, std::vector<Span>& into, Pace& pace) {
 }
 
 template <typename Span>
-std::vector<Span> Loans::Borrow(nb::handle buffers, Pace& pace) {
+std::vector<Span> Loans::Borrow(nb::handle buffers, Destination* kept, Pace& pace) {
   constexpr bool kToWrite = std::is_same_v<Span, Buffer>;
   std::vector<Span> borrowed;
+  size_t pieces_seen = 0;
   const auto add = [&](nb::handle buffer) {
     pace.Step(kStepsPerLoan);
     if (views_.size() + tensors_.size() == kMaxLoans) {
@@ -139,7 +141,11 @@ std::vector<Span> Loans::Borrow(nb::handle buffers, Pace& pace) {
     }
     if (buffer.type().is(Classes::Get().pieces)) {
       const Buffer whole = BorrowOne(buffer.attr("buffer"), kToWrite);
-      AppendPieces(whole, ToRanges(buffer.attr("ranges"), pace), borrowed, pace);
+      const nb::object ranges = buffer.attr("ranges");
+      if (kept == nullptr) return AppendPieces(whole, ToRanges(ranges, pace), borrowed, pace);
+      if (const auto table = FromTable(ranges, pace)) return AppendPieces(whole, *table, borrowed, pace);
+      if (pieces_seen == kept->ranges.size()) kept->ranges.push_back(ToRanges(ranges, pace));
+      AppendPieces(whole, kept->ranges[pieces_seen++], borrowed, pace);
     } else if (nb::isinstance<PageList>(buffer)) {
       BorrowPages(buffer, borrowed, pace);
     } else {

@@ -13,6 +13,13 @@
 
 namespace rangewell::python {
 
+// Stands for the buffers of a read that may take several tries, since the ranges of a `Pieces` may be good
+// for one pass only. It keeps them as numbers: freeing a Python object for each could outlast the deadline.
+struct Destination {
+  nb::object buffers;
+  std::vector<std::vector<Range>> ranges;  // Of each `Pieces` that a try has taken in, except tables.
+};
+
 // Until this is destroyed (with the GIL held), what it borrowed can be neither freed nor resized.
 class Loans {
  public:
@@ -23,7 +30,7 @@ class Loans {
 
   // `buffers` is as `Buffers` in rangewell/_types.py describes it.
   std::vector<ConstBuffer> BorrowToRead(nb::handle buffers, Pace& pace);
-  std::vector<Buffer> BorrowToWrite(nb::handle buffers, Pace& pace);
+  std::vector<Buffer> BorrowToWrite(nb::handle buffers, Pace& pace);  // Also takes a Destination.
 
   bool empty() const { return views_.empty() && tensors_.empty() && page_lists_.empty(); }
 
@@ -39,7 +46,7 @@ class Loans {
 
  private:
   template <typename Span>
-  std::vector<Span> Borrow(nb::handle buffers, Pace& pace);
+  std::vector<Span> Borrow(nb::handle buffers, Destination* kept, Pace& pace);
   template <typename Span>
   void BorrowPages(nb::handle pages, std::vector<Span>& into, Pace& pace);
   void RaiseUnlessDevicesAreAccepted() const;

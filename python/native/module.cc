@@ -438,6 +438,8 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("fileno", [](BellHandle& self) { return self.bell->fileno(); })
       .def("take", [](BellHandle& self) { return self.bell->Take(); });
 
+  nb::class_<Destination>(module, "Destination").def(nb::init<nb::object>());
+
   nb::class_<Call>(module, "Call")
       .def_prop_ro("refused", &Call::refused)
       .def_prop_ro("done", &Call::done)

@@ -29,6 +29,14 @@ bool LiesInItsStorage(nb::handle tensor, const nb::ndarray<nb::ro>& array) {
 
 }  // namespace
 
+nb::object WithStrides(nb::handle value) {
+  if (PyObject_CheckBuffer(value.ptr()) == 0 || nb::hasattr(value, "__dlpack__")) return nb::borrow(value);
+  nb::object view = nb::steal(PyMemoryView_FromObject(value.ptr()));
+  PyErr_Clear();
+  // It also divides by the size of an element.
+  return view.is_valid() && nb::cast<size_t>(view.attr("itemsize")) != 0 ? view : nb::none();
+}
+
 size_t ElementBytes(const nb::ndarray<nb::ro>& array) {
   const size_t bits = size_t{array.dtype().bits} * array.dtype().lanes;
   if (bits == 0 || bits % 8 != 0) RaiseInvalid("a tensor's elements must be whole bytes: view it as uint8");

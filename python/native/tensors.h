@@ -7,6 +7,10 @@
 
 namespace rangewell::python {
 
+// What to cast to an ndarray in place of `value`. A buffer may leave out its strides, as those of ctypes do,
+// and nanobind reads them unchecked.
+nb::object WithStrides(nb::handle value);
+
 // Unlike nanobind's `itemsize` and `nbytes`, this counts all the numbers that are packed into one element.
 size_t ElementBytes(const nb::ndarray<nb::ro>& array);
 

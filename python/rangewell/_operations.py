@@ -15,7 +15,6 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, 
 
 from rangewell import _native
 from rangewell._errors import Closed, Error, Miss, Timeout, Unavailable
-from rangewell._replay import replayable
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Ranges
 from rangewell._view import View
 
@@ -202,17 +201,13 @@ def _read_ranges(
     accept_expired: bool,
     fail_fast: bool,
     on_progress: Callable[[int], object] | None,
-    replay: Buffers | None = None,
 ) -> Operation[Buffers]:
-    """`replay` stands for the destination in a large call. No other kind draws on an iterator."""
-    options = (accept_expired, fail_fast, on_progress is not None)
-    call = client.read([request], *options, timeout, False)
-    if call is None:
-        large = request if replay is None else request._replace(into=replay)
-        call = yield from _start_large(client.read, ([large], *options), timeout)
+    arguments = ([request], accept_expired, fail_fast, on_progress is not None)
+    call = client.read(*arguments, timeout, False) or (
+        yield from _start_large(client.read, arguments, timeout)
+    )
     yield Wait(call, request.into is not None, _for_one_object(on_progress))
-    (filled,) = call.result()
-    return filled if replay is None else request.into
+    return call.result()[0]
 
 
 def _read_whole(
@@ -228,7 +223,7 @@ def _read_whole(
     """A size belongs to one version, so the read names it, and starts over if the key has another by then."""
     deadline = time.monotonic() + timeout
     announced = False
-    replay = None if into is None else replayable(into)
+    destination = None if into is None else _native.Destination(into)
 
     def announce(count: int) -> None:
         nonlocal announced
@@ -253,12 +248,9 @@ def _read_whole(
         while True:
             try:
                 report = announce if on_progress else None
-                request = ObjectRead(key, [(0, info.size)], into, info.version)
-                return (
-                    yield from _read_ranges(
-                        client, request, left(), accept_expired, fail_fast, report, replay
-                    )
-                )
+                request = ObjectRead(key, [(0, info.size)], destination, info.version)
+                filled = yield from _read_ranges(client, request, left(), accept_expired, fail_fast, report)
+                return filled if into is None else into
             except (Miss, ValueError):  # The destination may be too small only for a version that has gone.
                 if version is not None or announced:
                     raise

@@ -75,3 +75,24 @@ def test_a_whole_read_fits_the_object_that_has_replaced_a_larger_one(shared_pool
     assert pool.read("k", into=bytearray(7), timeout=PATIENCE) == b"smaller"
     with pytest.raises(ValueError, match="destination"):
         pool.read("k", into=bytearray(6), timeout=PATIENCE)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        'assert pool.read("k", table, timeout=60) == b"5612"',
+        'assert pool.read("k", ((ctypes.c_int32 * 2) * 1)((4, 2)), timeout=60) == b"56"',
+        'pool.put("p", rangewell.Pieces(b"abcdef", table), 60); assert pool.read("p", timeout=60) == b"efab"',
+        "assert rangewell.kv.PagedMemory([table]).page_bytes == 16",
+        "with contextlib.suppress(ValueError): sys.exit(repr(rangewell.kv.PagedMemory([(Empty * 2)()])))",
+    ],
+    ids=["ranges", "narrow ranges", "pieces", "layers", "elements of no size"],
+)
+def test_a_ctypes_array_has_no_strides_to_read(shared_pool, namespace, script):
+    arrays = """
+import ctypes, rangewell.kv
+table = ((ctypes.c_int64 * 2) * 2)((4, 2), (0, 2))
+class Empty(ctypes.Union):
+    _fields_ = []
+"""
+    run_python(PRELUDE + arrays + script, shared_pool.address, namespace)

@@ -1,6 +1,7 @@
 """A whole read may take several tries, and each must have all of a destination that is given only once."""
 
 import asyncio
+import tracemalloc
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -86,3 +87,32 @@ def test_an_iterator_that_has_failed_is_not_taken_for_one_that_has_ended(cluster
         replace(cluster, reader, "k", b"old")
         with pytest.raises(ValueError, match="no more pages"):
             reader.read("k", into=[rangewell.Pieces(bytearray(12), ranges()), bytearray(8)], timeout=PATIENCE)
+
+
+def test_each_of_several_pieces_keeps_its_own_ranges(cluster: LocalPool) -> None:
+    """The first is taken in as part of a small call, which the second then proves to be a large one."""
+    with cluster.connect() as reader:
+        replace(cluster, reader, "k", b"old")
+        pages, between = bytearray(b"." * 12), bytearray(1)
+        table = rangewell.Pieces(between, np.array([(0, 1)]))
+        first, *rest = (rangewell.Pieces(pages, each) for each in ([(9, 2)], iter([(4, 3)]), iter([(0, 2)])))
+        reader.read("k", into=[first, table, *rest], timeout=PATIENCE)
+        assert (pages, between) == (b"gh..def..ab.", b"c")
+
+
+def test_no_python_object_is_kept_for_each_range(cluster: LocalPool) -> None:
+    """Freeing millions of them would make the call late."""
+    count = 100_000
+    pages = bytearray(2 * count)
+    with cluster.connect() as reader:
+        replace(cluster, reader, "k", b"old")
+        tracemalloc.start()
+        try:
+            reader.read(
+                "k", into=rangewell.Pieces(pages, ((2 * i, 1) for i in range(count))), timeout=PATIENCE
+            )
+            _, peak = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert pages[:16:2] == b"abcdefgh"
+    assert peak < 8 * count  # Not even a pointer for each.
