@@ -204,6 +204,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
 - [crash-loop-kept-a-dead-node.md](bugs/crash-loop-kept-a-dead-node.md): While a meta server kept crashing, a dead node was never given up
 - [credit-passed-for-silence.md](bugs/credit-passed-for-silence.md): Puts that had waited for credit were slow to leave a paused node
+- [ctypes-array-crashes-the-client.md](bugs/ctypes-array-crashes-the-client.md): Ranges in a ctypes array crashed the client
 - [cut-between-racks.md](bugs/cut-between-racks.md): A cut between two racks made misses of objects that a meta server still heard of
 - [damage-forgotten-among-removes.md](bugs/damage-forgotten-among-removes.md): A damaged replica was not rebuilt if many removes and a takeover came first
 - [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
@@ -533,7 +534,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
 - [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
-- [sglang-matches-queue.md](bugs/sglang-matches-queue.md): With a slow meta server, SGLang's requests waited for each other's matches
+- [sglang-matches-queue.md](bugs/sglang-matches-queue.md): With a slow meta server, SGLang's requests waited for each other's matches (open)
 - [sglang-saves-queue.md](bugs/sglang-saves-queue.md): SGLang's saves held its memory for many times `save_timeout`
 - [sglang-update-keeps-old-state.md](bugs/sglang-update-keeps-old-state.md): With nodes paused, SGLang kept the old weights' state through an update
 - [sglang-write-back-died-in-a-stall.md](bugs/sglang-write-back-died-in-a-stall.md): SGLang with `write_back` ended itself when the pool stalled
@@ -629,6 +630,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [weights-changed-unseen.md](bugs/weights-changed-unseen.md): Weights can change where a connector cannot see it
 - [weights-named-in-part.md](bugs/weights-named-in-part.md): Two sets of weights could get one name
 - [weights-outside-the-folder.md](bugs/weights-outside-the-folder.md): Weights outside a model's folder were no part of its name
+- [whole-read-frees-its-ranges-late.md](bugs/whole-read-frees-its-ranges-late.md): A whole read into millions of pieces returned late
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
 - [whole-read-spends-its-destination.md](bugs/whole-read-spends-its-destination.md): A whole read used its destination's iterator twice
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes

@@ -1,4 +1,4 @@
-# With a slow meta server, SGLang's requests waited for each other's matches
+# With a slow meta server, SGLang's requests waited for each other's matches (open)
 
 **Found by.** A tester of the connectors, a model.
 
@@ -6,9 +6,12 @@
 
 **Cause.** SGLang runs one match at a time, and each one's clock began only with its own call. So none ran out of time, and the breaker never tripped. Loads had the same mistake (`sglang-loads-queue.md`).
 
-**Fix.** The deadline runs from when SGLang queued the match (`sglang/matches.py`). One that reaches the head of the queue after that is a miss at once. The tester's burst then took 1.9 s, against 1.8 s with a healthy pool.
+**The fix that was undone,** `116883bf`. The deadline ran from when SGLang queued the match. One that reached the head of the queue after that was a miss at once. The tester's burst then took 1.9 s, against 1.8 s with a healthy pool.
 
 **The price.** A burst whose matches take more than `match_timeout` in all loses its last hits, even if the pool is healthy. The match that is cut short also suspends matches for half a second.
 That was the reason to hesitate, so it was measured, on a CPU with the default timeouts: bursts of 48 and of 128 prompts of 320 tokens kept every hit, as they did before. It was not measured on a GPU, or with long prompts.
 
-**Test.** `test_a_match_that_has_queued_for_all_of_its_time_is_a_miss` failed before.
+**Why it was undone.** A tester of the fix, a model, sent 400 stored prompts at once, on two cores. Only 150 to 248 were loaded, against all 400 before, with a healthy pool and also under SGLang's default policy.
+The old bug needs a slow server and another policy, and so is the milder. The tester proposed to charge a match only for the slow ones ahead of it. That was not tried.
+
+**Test.** `test_a_match_that_has_queued_for_all_of_its_time_is_a_miss` is expected to fail.

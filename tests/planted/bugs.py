@@ -1503,7 +1503,7 @@ BUGS = [
         "disks: a move's failed read counts as a failed write",
         "src/storage/disk/disk_log.cc",
         "std::ranges::fill(read.bytes, std::byte{});",
-        "std::ranges::fill(read.bytes, std::byte{}), NoteWriteError(error);",
+        "std::ranges::fill(read.bytes, std::byte{}), NoteWriteError(EIO);",
     ),
     Bug(
         "disks: a read is given up unless all its transfers succeed in one round",

@@ -30,9 +30,8 @@ class Saves:
         self._copies = False
         self._current = 0  # SGLang's ids, which only grow.
         self._last_given_up = -1
-        self.queued_at: float | None = (
-            None  # When the running save locked its pages, as a `time.monotonic()`.
-        )
+        # When the running save locked its pages, as a `time.monotonic()`.
+        self.queued_at: float | None = None
 
     def give_up(self, cache: UnifiedRadixCache) -> bool:
         """Whether that unlocked anything. All ranks agree, however far their own saves have come."""

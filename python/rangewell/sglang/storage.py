@@ -25,7 +25,7 @@ from rangewell import kv
 from rangewell.kv import rotary, settings
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
-from rangewell.sglang import host, matches
+from rangewell.sglang import host
 from rangewell.sglang.chains import Chains
 from rangewell.sglang.deadlines import LoadDeadlines
 from rangewell.sglang.events import Events
@@ -72,7 +72,6 @@ class RangewellStorage(HiCacheStorage):
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
         self._saves = watched_saves()
-        matches.install()
         # State from a prefill engine or an external cache may be of other weights, and SGLang does not tell
         # which pages hold that, or were computed on top of it.
         self._knows_origins = not (
@@ -123,12 +122,11 @@ class RangewellStorage(HiCacheStorage):
     ) -> PoolTransferResult:
         """The same, and after which of those pages the windows and recurrent layers can resume."""
         result, began = PoolTransferResult.empty(), time.monotonic()
-        deadline = matches.queued_at() + self._settings.match_timeout
-        if not self._weights.trusted or began >= deadline:
+        if not self._weights.trusted:
             return result
         with (
             self._warnings.guard("Rangewell could not match a prompt, so it will be computed"),
-            self._link.asking("matches", deadline) as (chains, deadline),
+            self._link.asking("matches", began + self._settings.match_timeout) as (chains, deadline),
         ):
             match, first = self._find(chains, keys, extra_info, deadline)
             held = {PoolName.KV: match.blocks - first}
