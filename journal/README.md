@@ -545,6 +545,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [slow-drive-delays-a-start.md](bugs/slow-drive-delays-a-start.md): A slow drive delays its node's start for longer than a stalled one
 - [slow-drive-never-given-up.md](bugs/slow-drive-never-given-up.md): A drive that answered too late for any reader was never given up
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
+- [slow-flush-stopped-saves.md](bugs/slow-flush-stopped-saves.md): A slow flush stopped all saves
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-link-delays-expiry.md](bugs/slow-link-delays-expiry.md): Behind a very slow link, an expired object is read too long
 - [slow-log-slows-a-node.md](bugs/slow-log-slows-a-node.md): A slow or stalled log slowed its server

@@ -36,7 +36,7 @@ The format's version and the scan are unchanged, since protobuf takes fields in 
 
 ## The cost
 
-One more flush and one more request for each summary of several blocks: at most one for each label and one for each segment. Saves wait behind it. It takes no more room and writes no more bytes.
+One more flush and one more request for each summary of several blocks that replaces another. At first a segment's first summary paid too, and [saves waited behind it](slow-flush-stopped-saves.md). It takes no more room and writes no more bytes.
 
 Four clients put for 7 s to a node with a file of 2 GiB on a virtual disk, which other work shared. The noise hides any difference. These are MB/s written, in alternate runs:
 

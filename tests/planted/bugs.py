@@ -1559,6 +1559,24 @@ BUGS = [
         "submit_and(last, end)",
     ),
     Bug(
+        "disks: a label does not wait for summaries",
+        "src/storage/disk/disk_log.cc",
+        "AfterSummaries([write, end](int) { write(end); });",
+        "write(end);",
+    ),
+    Bug(
+        "disks: a segment is reused while its summary waits",
+        "src/storage/disk/disk_log.cc",
+        "!SummaryUnderWay(geometry_.OffsetOf(sequence, geometry_.segment_blocks))",
+        "true",
+    ),
+    Bug(
+        "disks: a summary overtakes an earlier one",
+        "src/storage/disk/disk_log.cc",
+        "if (!waits) Begin(",
+        "if (!waits || order == Write::kLastBlockLast) Begin(",
+    ),
+    Bug(
         "disks: a summary that grows moves its earlier listings",
         "src/storage/disk/format.cc",
         "std::views::reverse(listings)",

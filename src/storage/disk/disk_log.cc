@@ -103,7 +103,8 @@ void DiskLog::Pump() {
     if (!segment_full) continue;
     if (!writes_.empty()) return;  // Its summary lists only what has been written.
     WriteLastSummary(std::make_shared<LastSummary>(
-        LastSummary{segments_begun_ - 1, next_block_, std::exchange(summary_, {})}));
+        LastSummary{segments_begun_ - 1, next_block_, std::exchange(summary_, {}),
+                    std::exchange(summary_order_, Write::kAnyOrder)}));
     summary_bytes_ = kEmptySummaryBytes;
     next_block_ = summarized_ = 0;
     summary_is_bad_ = false;
@@ -138,9 +139,11 @@ void DiskLog::BeginSegment() {
     WriteFrame(geometry_.OffsetOf(sequence, 1), EncodeSegmentStart(geometry_, {sequence, run_}),
                reused ? FlushAnd(begun) : begun);
   };
-  if (!moves_unflushed_) return start(0);
-  // What was moved must be durable, with its summary, before its old place is given up.
-  Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = FlushAnd(start)}));
+  // What was moved must be durable, with its summary, before its old place is given up. And a summary of what
+  // the segment held must not land on what it holds next.
+  if (!moves_unflushed_ && !SummaryUnderWay(geometry_.OffsetOf(sequence, geometry_.segment_blocks)))
+    return start(0);
+  AfterSummaries(FlushAnd(start));
 }
 
 bool DiskLog::TakeNext() {
@@ -229,8 +232,9 @@ void DiskLog::WriteSummary(Drive::Done then) {
   BlockBuffer frame = EncodeSummary(geometry_, {sequence, run_}, summary_);
   RW_CHECK(next_block_ + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
   summarized_ = summary_.size();
-  WriteFrame(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then),
-             Write::kLastBlockLast);
+  QueueSummary(
+      FrameWrite(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then)),
+      std::exchange(summary_order_, Write::kLastBlockLast));
 }
 
 // If it fails, it is written again before each label, until its blocks prove to be bad.
@@ -238,15 +242,16 @@ void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary, bool
   if (summary->sequence + geometry_.segment_count < segments_begun_) return;
   BlockBuffer frame = EncodeSummary(geometry_, {summary->sequence, run_}, summary->listings);
   RW_CHECK(summary->data_blocks + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
-  WriteFrame(
-      geometry_.OffsetOf(summary->sequence, geometry_.segment_blocks), std::move(frame),
-      [this, summary](int error) {
-        if (error == 0) return;
-        summary->failures += std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
-        if (summary->failures < kFailuresOfABadBlock) failed_summaries_.push_back(summary);
-      },
-      Write::kLastBlockLast);
-  writes_.back()->repeat = repeat;
+  Write write = FrameWrite(geometry_.OffsetOf(summary->sequence, geometry_.segment_blocks), std::move(frame),
+                           [this, summary](int error) {
+                             if (error == 0) return;
+                             summary->failures +=
+                                 std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
+                             if (summary->failures < kFailuresOfABadBlock)
+                               failed_summaries_.push_back(summary);
+                           });
+  write.repeat = repeat;
+  QueueSummary(std::move(write), summary->order);
 }
 
 void DiskLog::WriteLabel(const std::function<Label()>& make) {
@@ -283,8 +288,7 @@ void DiskLog::ContinueLabels() {
   };
   for (const auto& summary : std::exchange(failed_summaries_, {})) WriteLastSummary(summary, /*repeat=*/true);
   if (summarized_ < summary_.size() && !summary_is_bad_) return SummarizeAndLabel(write, end);
-  // A summary may be on its way.
-  Submit(std::make_shared<Write>(Write{.buffer = BlockBuffer(1), .then = [write, end](int) { write(end); }}));
+  AfterSummaries([write, end](int) { write(end); });
 }
 
 void DiskLog::WriteLabelFrame(const Label& label, const Drive::Done& then) {
@@ -313,8 +317,8 @@ void DiskLog::WriteLabelFrame(const Label& label, const Drive::Done& then) {
 void DiskLog::SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end) {
   const Drive::Done try_again = [this, write_label, end, segment = segments_begun_.load()](int label_error) {
     if (label_error != 0 || segment != segments_begun_ || next_block_ == 0) return end(label_error);
-    WriteSummary([this, write_label, end](int error) {
-      summary_is_bad_ = error != 0;
+    WriteSummary([this, write_label, end, segment](int error) {
+      if (segment == segments_begun_ && next_block_ != 0) summary_is_bad_ = error != 0;
       write_label(end);
     });
   };
@@ -339,13 +343,34 @@ void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {
   ContinueLabels();
 }
 
-void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then, Write::Order order) {
+void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then) {
+  Submit(std::make_shared<Write>(FrameWrite(end, std::move(frame), std::move(then))));
+}
+
+DiskLog::Write DiskLog::FrameWrite(uint64_t end, BlockBuffer frame, Drive::Done then) {
   const size_t bytes = frame.bytes().size();
-  Submit(std::make_shared<Write>(Write{.offset = end - bytes,
-                                       .buffer = std::move(frame),
-                                       .blocks = bytes / kBlockBytes,
-                                       .order = order,
-                                       .then = std::move(then)}));
+  return {.offset = end - bytes,
+          .buffer = std::move(frame),
+          .blocks = bytes / kBlockBytes,
+          .then = std::move(then)};
+}
+
+// Those of one segment are written one after another.
+void DiskLog::QueueSummary(Write write, Write::Order order) {
+  write.order = order;
+  const bool waits = SummaryUnderWay(write.end()) != nullptr;
+  summaries_.push_back(std::make_shared<Write>(std::move(write)));
+  if (!waits) Begin(summaries_.back(), summaries_);
+}
+
+void DiskLog::AfterSummaries(Drive::Done then) {
+  QueueSummary({.buffer = BlockBuffer(1), .then = std::move(then)}, Write::kAnyOrder);
+}
+
+std::shared_ptr<DiskLog::Write> DiskLog::SummaryUnderWay(uint64_t end) const {
+  const auto found =
+      std::ranges::find_if(summaries_, [&](const auto& each) { return !each->error && each->end() == end; });
+  return found == summaries_.end() ? nullptr : *found;
 }
 
 // Gives what a write should call when it ends. It flushes only after one that succeeded.
@@ -370,16 +395,21 @@ Drive::Done DiskLog::Awaited(Drive::Done done) {
 }
 
 void DiskLog::Submit(const std::shared_ptr<Write>& write) {
+  writes_.push_back(write);
+  Begin(write, writes_);
+}
+
+void DiskLog::Begin(const std::shared_ptr<Write>& write, Queue& queue) {
   const Buffer bytes = write->buffer.bytes().first(write->blocks * kBlockBytes);
   std::vector<Drive::Transfer> transfers;
   if (!bytes.empty()) transfers.push_back({Drive::Transfer::kWrite, write->offset, bytes});
   // Labels cannot be declined, and would leave a small drive no budget for objects.
   if (write->offset >= geometry_.EndOfLabel(1)) wear_.Spend(bytes.size());
   counters_.bytes_written += bytes.size();
-  writes_.push_back(write);
-  const Drive::Done end = Awaited([this, write](int error) {
+  const Drive::Done end = Awaited([this, write, &queue](int error) {
     write->error = error;
-    Retire();
+    if (const auto next = &queue == &summaries_ ? SummaryUnderWay(write->end()) : nullptr) Begin(next, queue);
+    Retire(queue);
     if (writes_.empty() && !current_) writing_for_ = 0;
     Pump();
   });
@@ -444,10 +474,10 @@ void DiskLog::NoteWriteError(int error) {
 }
 
 // In order, so that an object's last write is the last to be looked at.
-void DiskLog::Retire() {
-  while (!writes_.empty() && writes_.front()->error) {
-    const std::shared_ptr<Write> write = std::move(writes_.front());
-    writes_.pop_front();
+void DiskLog::Retire(Queue& queue) {
+  while (!queue.empty() && queue.front()->error) {
+    const std::shared_ptr<Write> write = std::move(queue.front());
+    queue.pop_front();
     const int error = *write->error;
     if (error != 0 && !write->repeat) NoteWriteError(error);
     for (const auto& [saving, ends_here] : write->objects) {

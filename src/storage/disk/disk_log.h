@@ -145,14 +145,19 @@ class DiskLog {
     std::vector<std::pair<std::shared_ptr<Saving>, Drive::Transfer>> reads = {};
     bool repeat = false;            // Of one that has already rested the drive.
     std::optional<int> error = {};  // Once it has ended.
-    Drive::Done then = {};          // Once those before it have too.
+    Drive::Done then = {};          // Once those before it in its queue have too.
+
+    uint64_t end() const { return offset + blocks * kBlockBytes; }
   };
+
+  using Queue = std::deque<std::shared_ptr<Write>>;
 
   // Of a full segment.
   struct LastSummary {
     uint64_t sequence = 0;
     uint64_t data_blocks = 0;
     std::vector<Listing> listings;
+    Write::Order order = Write::kAnyOrder;
     int failures = 0;       // Each after a label that succeeded,
     uint64_t labelled = 0;  // and that label at the last of them.
   };
@@ -182,15 +187,20 @@ class DiskLog {
   void WriteLabelFrame(const Label& label, const Drive::Done& then);
   void EndLabel(uint64_t number, uint64_t saves, int error);
   void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
-  void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then, Write::Order order = Write::kAnyOrder);
+  void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
+  static Write FrameWrite(uint64_t end, BlockBuffer frame, Drive::Done then);
+  void QueueSummary(Write write, Write::Order order);
+  void AfterSummaries(Drive::Done then);
+  std::shared_ptr<Write> SummaryUnderWay(uint64_t end) const;
   Drive::Done FlushAnd(Drive::Done then);
   Drive::Done Awaited(Drive::Done done);
   void NoteWriteError(int error);
   void Submit(const std::shared_ptr<Write>& write);
+  void Begin(const std::shared_ptr<Write>& write, Queue& queue);
   void SubmitLastBlockLast(const Drive::Transfer& write, const Drive::Done& end);
   void SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
                       const std::function<void()>& then);
-  void Retire();
+  void Retire(Queue& queue);
   bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
   void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
               int error);
@@ -240,7 +250,9 @@ class DiskLog {
   int summaries_failed_ = 0;  // In a row.
   bool summary_is_bad_ = false;
   std::shared_ptr<Saving> current_;
-  std::deque<std::shared_ptr<Write>> writes_;  // Those under way, in order.
+  Queue writes_;     // Those under way, in order.
+  Queue summaries_;  // They may wait for a flush, so they are apart from the writes that saves wait for.
+  Write::Order summary_order_ = Write::kAnyOrder;  // Until the open segment has a summary that could be torn.
   std::vector<Listing> summary_;
   size_t summary_bytes_ = kEmptySummaryBytes;  // With those of the objects that are being written.
   size_t summarized_ = 0;                      // The listings that are on the drive.

@@ -619,6 +619,88 @@ TEST_F(StoreWithTornWrites, WhatWasLabelledOutlivesALossOfPowerAtAnyMoment) {
   EXPECT_GT(named_by_.at(log.labelled()).size(), 120U);
 }
 
+// Its open segment has a labelled summary of several blocks. From then on no flush ends until RunDrives.
+class StoreWithSlowFlushes : public StoreWithDisk {
+ protected:
+  StoreWithSlowFlushes() {
+    Start(4 * kMiB, 16 * kMiB);
+    while (puts_ < 200) PutSmall();
+    Label();
+  }
+
+  void RunAllButFlushes() {
+    auto& pending = drives_[0]->pending;
+    for (size_t i = 0; i < pending.size();) {
+      const bool flush =
+          !pending[i].first.empty() && pending[i].first[0].direction == FakeDrive::Transfer::kFlush;
+      flush ? void(++i) : drives_[0]->RunOne(i);
+    }
+  }
+
+  void PutSmall() {
+    PutAlone(30'000, std::string(700, 'a'));
+    RunAllButFlushes();
+  }
+
+  // It is saved ahead of its eviction.
+  void SaveOneMore() {
+    for (const size_t before = Saved().size(); Saved().size() == before;) PutSmall();
+  }
+
+  const storage::DiskLog& log() { return *store_->disk()->tier().logs()[0]; }
+};
+
+TEST_F(StoreWithSlowFlushes, SavesGoOnWhileASummaryWaitsAndLabelsWaitForIt) {
+  SaveOneMore();
+  BeginLabels();
+  const uint64_t segments = log().segments_of_this_run();
+  while (puts_ < 400) PutSmall();
+  EXPECT_GT(log().segments_of_this_run(), segments + 2);
+  for (uint64_t i = 0; i < puts_; ++i) ASSERT_TRUE(Has(i)) << i;
+  EXPECT_EQ(drives_[0]->pending.size(),
+            1U);  // The segment's last summary waits its turn, and no other flushes.
+  EXPECT_EQ(log().labelled(), labels_ - 1);
+
+  const std::set<uint64_t> saved = Saved();
+  Label();
+  Restart();
+  EXPECT_TRUE(std::ranges::includes(Saved(), saved));
+  EXPECT_TRUE(AllAreSound());
+}
+
+TEST_F(StoreWithSlowFlushes, ALabelWaitsForAFullSegmentsSummaryAndAHungFlushIsNoticed) {
+  FakeDrive& drive = *drives_[0];
+  for (const uint64_t segments = log().segments_of_this_run(); log().segments_of_this_run() == segments;)
+    drive.pending.empty() ? void(PutAlone(30'000, std::string(700, 'a'))) : drive.RunOne(0);
+  BeginLabels();
+  drive.RunOne(drive.pending.size() - 1);  // Before the next segment has anything to summarize.
+  RunAllButFlushes();
+  EXPECT_EQ(drives_[0]->pending.size(), 1U);  // Not the label's flush too.
+  for (int i = 0; i < 10; ++i) store_->disk()->tier().logs()[0]->CountStill();
+  EXPECT_TRUE(log().failing());
+  RunDrives();
+  EXPECT_EQ(log().labelled(), labels_);
+  EXPECT_FALSE(log().failing());
+}
+
+TEST_F(StoreWithSlowFlushes, ASegmentIsNotReusedWhileItsSummaryWaits) {
+  const uint64_t segments = log().segments_of_this_run();
+  while (log().segments_of_this_run() == segments) PutSmall();
+  ASSERT_EQ(drives_[0]->pending.size(), 1U);
+  auto flush = std::exchange(drives_[0]->pending, {});
+  while (puts_ < 1200) PutSmall(), RunDrives();
+  EXPECT_EQ(log().segments_of_this_run(), segments + log().geometry().segment_count);
+
+  drives_[0]->pending = std::move(flush);
+  RunDrives();
+  while (puts_ < 1400) PutSmall(), RunDrives();
+  EXPECT_GT(log().segments_of_this_run(), segments + log().geometry().segment_count);
+  Label();
+  Restart();
+  EXPECT_GT(Saved().size(), 200U);
+  EXPECT_TRUE(AllAreSound());
+}
+
 // Two copies of a drive go their own ways, and put objects in the same places.
 TEST_F(StoreWithDisk, ALabelNamesNothingThatAnotherCopyOfItsDriveWasGiven) {
   Start(4 * kMiB, 32 * kMiB);
