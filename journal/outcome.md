@@ -192,10 +192,53 @@ Most verdicts above are of `c08c5657`. Since then 4.14 was tried and narrowed, 3
 
 | Run | Code | Outcome |
 | --- | --- | --- |
-| 150,000 new seeds of five kinds | `e8f6672b` | 7 failed, and none is traced. 25610255: a drain dropped a replica just after another was found damaged. 10632877: a hold with a sound ledger. 616523: a put gave up. 10618996, 10636204, 25610854, 40620833: needless repairs |
+| 150,000 new seeds of five kinds | `e8f6672b` | 7 failed. [All were traced later](seeds.md): one cause is fixed, two new ones are open, three were known, and one is the checker's false alarm |
 | A new tester's record, 208,477 calls | `74050e71` | Three flags, all the checker's own errors. Many promises were not judged |
 | [Planted bugs](planted-bugs.md) | `e4f38676` | 244 of 247 caught |
 | Fuzzing, a million inputs for each of 14 targets | `c08c5657` | Passed |
 | The scripts' variants, earlier losses and stored data | `c08c5657` | No harm. A copy of 3.6's with `forget witnesses` read all 60. `--hosts` was given no addresses, the long pause gave no verdict, and the wrong pool's script does not reach its case |
-| CI | `74050e71` | Failed in four stages. A fix was then undone, and a test of access now waits for the pool to serve, which nobody else has checked. No full run followed |
+| CI | `74050e71` | Failed in four stages. A fix was then undone, and a test of access now waits for the pool to serve, which nobody else had checked. No full run followed |
+| CI | `1e617b82` | Refused it for seed 312, [a real bug](bugs/epoch-used-again-after-a-wipe.md) |
 | The audit, the long run of the model, and the list's 54 scripts | | Not run after the last fixes |
+
+## The closing fixes
+
+Six more testers, all models, reported 18 finds. Three tested `1e617b82`, and three the fixes. Seven of the finds came with those fixes.
+
+| Bug | Verdict | What is left |
+| --- | --- | --- |
+| [An epoch came back after a wipe](bugs/epoch-used-again-after-a-wipe.md) (CI's seed) | Fixed in part | A wrong date, nobody who knows the epochs, and `forget witnesses` |
+| [A loss of power tore a summary](bugs/torn-summary-lost-labelled-objects.md) | Fixed | A garbled block. The fix made [slow flushes stop saves](bugs/slow-flush-stopped-saves.md), which is fixed in part |
+| [SGLang kept old weights' state](bugs/sglang-update-keeps-old-state.md) | Fixed | Not run with several ranks |
+| A whole read used an iterator twice; ctypes arrays crashed | Fixed | The first fix made huge reads late, and was replaced |
+| [Puts beside a drain evicted](bugs/copies-took-all-that-was-saved.md) | Fixed in part | A first large put. The fix made a drain find no room, which is fixed |
+| [A restart shed objects in use](bugs/restart-shed-objects-in-use.md) | Fixed | |
+| [Two bad sectors](bugs/bad-block-in-a-move.md); [two slow drives](bugs/no-copy-from-a-slow-drive.md) | Fixed | The first fix lost a long stretch, which is fixed |
+| [A second wipe](bugs/recalled-tombstones-count-as-missed.md) | Fixed in part | Up to 31 changes still count as missed. No test |
+| [A drain beside a missing drive](bugs/drain-forgot-a-left-out-drive.md) | Fixed in part | After a wipe, or with a blank file at a new address. The fix can fail a sound drain |
+| SGLang's [saves](bugs/sglang-saves-queue.md) and [matches](bugs/sglang-matches-queue.md) queue | Fixed; tried | The second fix cost a healthy pool its hits, and was undone |
+| [A damaged map stops the pool](bugs/damaged-map-stops-the-pool.md); [a status that is briefly wrong](bugs/not-serving-after-a-change-of-the-map.md) | Not reached | Each has an expected failure |
+
+A model that wrote none of it [checked the changed tests](tests-changed-by-the-closing-fixes.md), and made two strict again.
+
+### The runs
+
+The machine was shared with testers and other runs, except for CI and the audit.
+
+| Run | Code | Outcome |
+| --- | --- | --- |
+| A new tester's 42 records, 3.96 million lines | `1e617b82` | No wrong bytes, revived version or crash. Two of the finds above. Three calls were 52 to 65 ms late on saturated cores |
+| The list's 54 scripts | `de5b5fa6` | 52 showed no harm. 3.6's did, as expected: its copy with `forget witnesses` reads all 60. `put_many` with attributes was 170 ms late, with more work than cores |
+| Their variants, earlier losses, and stored data of `217af9ec`, also after a crash | `de5b5fa6` | 27 of 28 showed no harm. The wrong pool's script does not reach its case |
+| Planted bugs | `de5b5fa6` | 263 of 264 caught. One no longer compiled, and was refitted |
+| The model, 5,000 seeds of each kind | Unchanged | Passed |
+
+### Leads
+
+- One of 583 nodes' farewells was lost with no fault of the network, and a read failed. The node may close with unread input.
+- A node that is stopped before it reaches a meta server makes its next run log, wrongly, that its index is damaged.
+- Once in 16 drains, the drained node refused `/metrics` afterwards. No logs were kept.
+- Objects of about a ninth of memory were evicted beside free drives, in a pool with three namespaces: 2 of 114, once.
+- A drive that has recovered counts as slow for 10 minutes. Its drain took 15 s, against 7 s.
+- Seed 25001276 made a needless repair at `2d503990`, and was not traced.
+- By reading: a crash just after a blank drive's first heartbeat leaves it awaited; drains ignore replicas that are held from before an empty ledger; and a server with no shard may call a node empty before the owner flags its missing drive.
