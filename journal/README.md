@@ -533,6 +533,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
+- [sglang-burst-loses-its-hits.md](bugs/sglang-burst-loses-its-hits.md): A burst of prompts lost half of its hits in a healthy pool
 - [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
 - [sglang-matches-queue.md](bugs/sglang-matches-queue.md): With a slow meta server, SGLang's requests waited for each other's matches (open)
 - [sglang-saves-queue.md](bugs/sglang-saves-queue.md): SGLang's saves held its memory for many times `save_timeout`

@@ -14,4 +14,4 @@ That was the reason to hesitate, so it was measured, on a CPU with the default t
 **Why it was undone.** A tester of the fix, a model, sent 400 stored prompts at once, on two cores. Only 150 to 248 were loaded, against all 400 before, with a healthy pool and also under SGLang's default policy.
 The old bug needs a slow server and another policy, and so is the milder. The tester proposed to charge a match only for the slow ones ahead of it. That was not tried.
 
-**Test.** `test_a_match_that_has_queued_for_all_of_its_time_is_a_miss` is expected to fail.
+**Test.** `test_a_request_does_not_wait_for_the_slow_matches_of_all_those_ahead` is expected to fail.
