@@ -13,10 +13,16 @@
 With seeds 2 and 3, `kestrel`'s puts stayed within the old range, but were slower than with the same seed before: by 1.3 and 0.3 ms at p50, and 3.9 and 2.7 ms at p99.
 That fits [their added round trip](bugs/put-true-though-never-readable-together.md), which was not timed apart from the other fixes.
 
-## `disk` was not compared
+## `disk` did not move
 
-For lack of time it was cut to `disk --scale 0.125 --readers 16 --rounds 1 --seconds 4`, and the old build's three runs were skipped.
-The new build reached 0.71 to 0.77 of `fio`'s rate, where the target at full size is 0.9. These runs read from 2 GiB, so they do not replace the figures for 16 GiB.
+It was cut to `disk --scale 0.125 --readers 16 --rounds 1 --seconds 4`. At first the old build's runs were skipped for lack of time. `217af9ec` and `2d0d0eaf` took turns later, three times each, with the default seed:
+
+| Commit | MB/s | p50, ms | p99, ms | CPU s for each GB | Of `fio`'s rate |
+| --- | --- | --- | --- | --- | --- |
+| `217af9ec` | 2,987, 3,231, 3,194 | 266, 248, 251 | 329, 294, 295 | 1.55, 1.38, 1.49 | 1.58, 0.78, 0.78 |
+| `2d0d0eaf` | 3,133, 3,293, 2,992 | 252, 242, 266 | 320, 291, 313 | 1.50, 1.35, 1.53 | 0.78, 0.79, 0.77 |
+
+No read failed or was late. In the first run `fio` itself was slow. The target at full size is 0.9 of its rate. These runs read from 2 GiB, so they do not replace the figures for 16 GiB.
 
 ## Every run
 
