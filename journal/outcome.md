@@ -231,6 +231,8 @@ The machine was shared with testers and other runs, except for CI and the audit.
 | The list's 54 scripts | `de5b5fa6` | 52 showed no harm. 3.6's did, as expected: its copy with `forget witnesses` reads all 60. `put_many` with attributes was 170 ms late, with more work than cores |
 | Their variants, earlier losses, and stored data of `217af9ec`, also after a crash | `de5b5fa6` | 27 of 28 showed no harm. The wrong pool's script does not reach its case |
 | Planted bugs | `de5b5fa6` | 263 of 264 caught. One no longer compiled, and was refitted |
+| Fuzzing, a million inputs for each of 15 targets | `de5b5fa6` | Passed |
+| 150,000 new seeds of five kinds, from 730,000 in each | `de5b5fa6` for 90,000, and `70cff45c` for the rest | **14 failed,** against 7 of the last 150,000. [Three were looked into](seeds.md#the-closing-run) |
 | The model, 5,000 seeds of each kind | Unchanged | Passed |
 
 ### Leads

@@ -209,3 +209,15 @@ A fixer, a model, replayed them at that commit, all but 616523 with prints. None
 In 25610255 the owner ordered the drop at 15.750 s, and the other holder found its damage at 15.770. The owner heard of that at 15.782, and ordered a repair. The drop came at 15.785, and left the drain's sound copy.
 The check excuses damage that crosses the order. But it takes the last message that the draining node has read for that order, and here that was one of 15.783.
 `DamageThatIsFoundAfterItsNodeHasAnsweredADrainsRollCallIsMadeGood` shows such a drop, and the repair. The first guess, that the node had dropped in spite of a no, was wrong: a roll call needs every yes.
+
+## The closing run
+
+Of 150,000 new seeds, 14 failed. The first two kinds ran on `de5b5fa6`, and the others on `70cff45c`. The same seeds were not run before the closing fixes, so whether those raised the rate is not known.
+
+| Seeds | Failure | What the lead, a model, saw in a replay |
+| --- | --- | --- |
+| 25739210 | A node dropped the last sound replica | After two wipes within a second, it dropped a shard that it held, as `forget witnesses` was given. That looks like [a known loss](bugs/held-shard-dropped-for-a-later-label.md#still-open), but the cause was not confirmed |
+| 40730431 | The pool did not serve a minute after its faults | A meta server and both nodes lost power, and the ledger was wiped. Changes waited for that server, as the manual says, and the run neither starts nor forgets it. Whether the wait was needed was not traced |
+| 763497 | A drop for no reason | A drained node dropped its replica 21 ms after another holder found damage. Two sound replicas stayed. It looks like the checker's false alarm in 25610255 |
+| 756831, 757028, 767659, 10758998, 40740816, 40743727 | A put gave up after the faults | Not traced. Their messages are those of [known issues](bugs/aborted-put-gives-up.md) |
+| 10747654, 10771474, 20742546, 25740109, 40744721 | A needless repair | Not traced |
