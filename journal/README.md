@@ -296,6 +296,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
 - [forgotten-node-after-a-wipe.md](bugs/forgotten-node-after-a-wipe.md): What a tester found after wiping the ledger
 - [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
+- [fresh-copy-is-shed.md](bugs/fresh-copy-is-shed.md): A fresh copy of an object in use is shed (open)
 - [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
 - [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart

@@ -107,7 +107,7 @@ The last column has what is left, with its own verdict and the test that shows i
 | --- | --- | --- | --- |
 | 5.1 | Reads of a healthy holder fail [in a failover](bugs/reads-failed-through-a-failover.md) or [a restart](bugs/late-news-of-a-restart.md) | Fixed in part | `AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost`. Not reached: `ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread`, and with no test the failed or slow reads of `rack`, `chat` and `outage` |
 | 5.2 | [Calls end late](bugs/late-when-preempted.md) | Tried | `test_a_call_ends_in_time_in_a_process_that_gets_no_processor`. The other three in `tests/known/test_late_calls.py` had no new attempt |
-| 5.3 | [`put_many` with attributes ends late](bugs/put-many-with-attributes-ends-late.md) | Fixed | |
+| 5.3 | [`put_many` with attributes ends late](bugs/put-many-with-attributes-ends-late.md) | Fixed in part | Its script shows harm again on the last machine: `test_a_put_many_with_gigabytes_of_attributes_ends_in_time` |
 | 5.4 | A put [gives up early](bugs/aborted-put-gives-up.md), or is [*busy* after the faults](bugs/puts-busy-after-a-cut.md) | Fixed in part | Impossible: `APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo`. Not reached: `StillGivesUpIfItsShardChangesHands` |
 | 5.5 | [Needless repairs](bugs/needless-repairs.md) | Fixed in part | Tried: `ButThereStillIsOneIfThatHolderMeetsANewOwner`. Impossible: `ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction` |
 | 5.6 | [A stray replica](bugs/stray-replica-after-the-faults.md) | Fixed | |
@@ -203,7 +203,7 @@ Most verdicts above are of `c08c5657`. Since then 4.14 was tried and narrowed, 3
 
 ## The closing fixes
 
-Six more testers, all models, reported 18 finds. Three tested `1e617b82`, and three the fixes. Seven of the finds came with those fixes.
+Seven more testers, all models, reported 20 finds. Three tested `1e617b82`, and four the fixes. Eight of the finds came with those fixes.
 
 | Bug | Verdict | What is left |
 | --- | --- | --- |
@@ -211,8 +211,8 @@ Six more testers, all models, reported 18 finds. Three tested `1e617b82`, and th
 | [A loss of power tore a summary](bugs/torn-summary-lost-labelled-objects.md) | Fixed | A garbled block. The fix made [slow flushes stop saves](bugs/slow-flush-stopped-saves.md), which is fixed in part |
 | [SGLang kept old weights' state](bugs/sglang-update-keeps-old-state.md) | Fixed | Not run with several ranks |
 | A whole read used an iterator twice; ctypes arrays crashed | Fixed | The first fix made huge reads late, and was replaced |
-| [Puts beside a drain evicted](bugs/copies-took-all-that-was-saved.md) | Fixed in part | A first large put. The fix made a drain find no room, which is fixed |
-| [A restart shed objects in use](bugs/restart-shed-objects-in-use.md) | Fixed | |
+| [Puts beside a drain evicted](bugs/copies-took-all-that-was-saved.md) | Fixed in part | A first large put. The fix made a drain find no room. That is fixed, but for about 1 MiB in a tester's case |
+| [A restart shed objects in use](bugs/restart-shed-objects-in-use.md) | Fixed | [A fresh copy is shed likewise](bugs/fresh-copy-is-shed.md). Not reached, no test |
 | [Two bad sectors](bugs/bad-block-in-a-move.md); [two slow drives](bugs/no-copy-from-a-slow-drive.md) | Fixed | The first fix lost a long stretch, which is fixed |
 | [A second wipe](bugs/recalled-tombstones-count-as-missed.md) | Fixed in part | Up to 31 changes still count as missed. No test |
 | [A drain beside a missing drive](bugs/drain-forgot-a-left-out-drive.md) | Fixed in part | After a wipe, or with a blank file at a new address. The fix can fail a sound drain |
@@ -228,11 +228,14 @@ The machine was shared with testers and other runs, except for CI and the audit.
 | Run | Code | Outcome |
 | --- | --- | --- |
 | A new tester's 42 records, 3.96 million lines | `1e617b82` | No wrong bytes, revived version or crash. Two of the finds above. Three calls were 52 to 65 ms late on saturated cores |
-| The list's 54 scripts | `de5b5fa6` | 52 showed no harm. 3.6's did, as expected: its copy with `forget witnesses` reads all 60. `put_many` with attributes was 170 ms late, with more work than cores |
+| The list's 54 scripts | `de5b5fa6` | 52 showed no harm. 3.6's did, as expected: its copy with `forget witnesses` reads all 60. `put_many` with attributes was 170 ms late. Load was blamed at first, but [it repeats on a quiet machine](bugs/put-many-with-attributes-ends-late.md#still-open) |
 | Their variants, earlier losses, and stored data of `217af9ec`, also after a crash | `de5b5fa6` | 27 of 28 showed no harm. The wrong pool's script does not reach its case |
 | Planted bugs | `de5b5fa6` | 263 of 264 caught. One no longer compiled, and was refitted |
 | Fuzzing, a million inputs for each of 15 targets | `de5b5fa6` | Passed |
 | 150,000 new seeds of five kinds, from 730,000 in each | `de5b5fa6` for 90,000, and `70cff45c` for the rest | **14 failed,** against 7 of the last 150,000. [Three were looked into](seeds.md#the-closing-run) |
+| A new tester's six records, 649,023 calls, and 62 power cuts | `2d0d0eaf` | No lost object or wrong byte. One violation: a fresh copy was shed |
+| [The audit](../tests/audit/results/2d0d0ea.md), on a new seed | `2d0d0eaf` | **Failed** in 8 of 167 scenarios, by late or failed calls. No wrong answer |
+| CI, in a clean clone | `2d0d0eaf` | Passed, in 46 minutes. Only tests and documents changed after it |
 | The model, 5,000 seeds of each kind | Unchanged | Passed |
 
 ### Leads
@@ -242,5 +245,6 @@ The machine was shared with testers and other runs, except for CI and the audit.
 - Once in 16 drains, the drained node refused `/metrics` afterwards. No logs were kept.
 - Objects of about a ninth of memory were evicted beside free drives, in a pool with three namespaces: 2 of 114, once.
 - A drive that has recovered counts as slow for 10 minutes. Its drain took 15 s, against 7 s.
+- Drains of diskless nodes under heavy puts may be slower: 6 to over 12 s, against 4 to 12 s at `1e617b82`, on busy cores.
 - Seed 25001276 made a needless repair at `2d503990`, and was not traced.
 - By reading: a crash just after a blank drive's first heartbeat leaves it awaited; drains ignore replicas that are held from before an empty ledger; and a server with no shard may call a node empty before the owner flags its missing drive.

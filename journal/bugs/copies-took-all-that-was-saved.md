@@ -50,3 +50,5 @@ The tester proposed to let copies take what is saved beyond the eighth, whatever
 A put of over about a tenth of memory can still evict beside copies if none as large came lately, as `ButALargePutAfterAPauseStillEvictsBesideCopies` shows. By reading, so can a burst of over a 20th just after promotions.
 
 By reading, the copies' lead still stays unused if the drives' room ends all at once, as when their budget for writes is spent.
+
+The last tester, a model, saw a drain onto a nearly full drive give up about 1 MiB sooner than at `1e617b82`. With a drive of 48 MiB it left 7 objects of 512 KiB, against 5, and with 52 MiB both finished. Nothing was lost, and the cause was not confirmed.

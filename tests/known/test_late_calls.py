@@ -141,3 +141,23 @@ def test_a_load_ends_in_time_though_its_copy_waits_on_the_gpu(shared_pool, tmp_p
     driver = library("busy_gpu.c", tmp_path / "libcuda.so.1")
     late = float(run_python(ON_GPU + LOAD, shared_pool.address, driver))
     promise(late <= GRACE, f"it ended {late:.3f} s late")
+
+
+PUT_MANY = """
+import sys, time, rangewell
+attributes, lates = bytes(256 << 10), []
+for timeout in (0.3, 0.5):
+    items = [(f"{timeout}-{i}", b"x", attributes) for i in range(12_000)]
+    with rangewell.connect(sys.argv[1], timeout=60) as pool:
+        deadline = time.monotonic() + timeout
+        pool.put_many(items, timeout)
+        lates.append(time.monotonic() - deadline)
+print(max(lates))
+"""
+
+
+@known_issue(certain=False)
+def test_a_put_many_with_gigabytes_of_attributes_ends_in_time(start_pool):
+    cluster = start_pool(nodes=1, replicas=1, metas=1)
+    late = float(run_python(PUT_MANY, cluster.address))
+    promise(late <= GRACE, f"it ended {late:.3f} s late")
