@@ -14,7 +14,7 @@ export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 .PHONY: all demo bench bench-engines bench-lmcache figures test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
-.PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
+.PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator test-tsan-seeds test-tsan-stories tidy-new
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -101,6 +101,13 @@ test-asan test-tsan: test-%: test-%-simulator test-%-real
 # The simulator has a clock of its own, so the timeout is there only to end a hang.
 test-asan-simulator test-tsan-simulator: test-%-simulator: compile-%
 	scripts/sanitized.sh $* ctest --preset $* -j $(JOBS) --timeout 3000 -R '^sim\.'
+
+# The parts of test-tsan-simulator that start threads: seeds of every kind do, and some of the stories.
+test-tsan-seeds: compile-tsan
+	scripts/sanitized.sh tsan ctest --preset tsan -j $(JOBS) --timeout 3000 -R '^sim\.' -E '^sim\.stories\.'
+
+test-tsan-stories: compile compile-tsan
+	scripts/threaded-stories.sh $(JOBS)
 
 # One of them runs the cluster tests over sockets. tests/cluster/api/test_shared_memory.py shares memory in both.
 test-asan-real test-tsan-real: test-%-real: compile-%

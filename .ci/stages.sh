@@ -1,4 +1,16 @@
-# How .ci/run starts, places, times and reports its stages. The caller sets `shares`.
+# How .ci/run starts, places, times and reports its stages. The caller sets `shares` and `needs`.
+
+# With arguments, only those stages run, and what they need.
+declare -A needs chosen
+choose() {
+  local name
+  for name; do
+    [[ -v needs[$name] ]] || { echo "There is no stage $name. There are:" $(printf '%s\n' "${!needs[@]}" | sort) >&2; exit 2; }
+    chosen[$name]=1
+    choose ${needs[$name]}
+  done
+}
+choose "$@"
 
 logs=$PWD/build-ci
 rm -rf "$logs"
@@ -26,17 +38,17 @@ beside() {
 
 # placed all|shared|SHARE COMMAND...: a `shared` stage may use every core, but has jobs for only a third, to save memory.
 placed() {
-  local place=$1 first end
+  local place=$1 first end cores_per_worker
   shift
   if ! side_by_side || [ "$place" = all ]; then
     "$@"
   elif [ "$place" = shared ]; then
     JOBS=$((${#cores[@]} / 3)) "$@"
   else
-    read -r first end <<<"${shares[$place]}"
+    read -r first end cores_per_worker <<<"${shares[$place]}"
     first=$((first * ${#cores[@]} / 32)) end=$((end * ${#cores[@]} / 32))
     local count=$((end - first))
-    JOBS=$count TEST_JOBS=$((count / 2)) ENGINE_JOBS=$((count / 2)) \
+    JOBS=$count TEST_JOBS=$((count / cores_per_worker)) ENGINE_JOBS=$((count / cores_per_worker)) \
       taskset -c "$(IFS=,; echo "${cores[*]:first:count}")" "$@"
   fi
 }
@@ -46,8 +58,20 @@ row() { printf '%-20s %-8s %6s %6s %10s %7s\n' "$@"; }
 # The seconds for which a virtual machine's host has kept its processors from it. Tests with deadlines fail by that.
 stolen() { awk -v tick="$(getconf CLK_TCK)" '/^cpu / { print int($9 / tick) }' /proc/stat; }
 
-# stage NAME PLACE COMMAND...: a stage counts as failed until it has passed.
+# stage NAME PLACE COMMAND...: waits for the stages that it needs, and runs if they passed.
 stage() {
+  local need
+  [[ ! ${chosen[*]:-} || ${chosen[$1]:-} ]] || return 0
+  for need in ${needs[$1]:-}; do
+    until [ -e "$logs/$need.ended" ]; do sleep 1; done
+  done
+  passed ${needs[$1]:-} && run_stage "$@"
+  touch "$logs/$1.ended"
+  passed "$1"
+}
+
+# A stage counts as failed until it has passed.
+run_stage() {
   local name=$1 place=$2 began=$SECONDS result=FAILED TIMEFORMAT='%0U + %0S' processor stolen_before
   stolen_before=$(stolen)
   shift 2
@@ -63,7 +87,6 @@ stage() {
   row "$name" $result "$(clock $began)" "$(clock $((SECONDS - began)))" "$(clock $((processor)))" \
     "$(clock $(($(stolen) - stolen_before)))" >>"$logs/times"
   echo "[$(clock $SECONDS)] $name: $result"
-  passed "$name"
 }
 
 passed() {

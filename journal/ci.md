@@ -159,3 +159,42 @@ The causes of three failed stages of `cf6c2b8b` cannot be found any more: only t
 The table also has the processor time that the host took away during each stage, since starvation was the usual guess and had never been recorded. No retry was added, and no check dropped.
 
 Two further ways to fail showed while eight models worked side by side. SGLang does not start with under 10 GiB of free memory. And a story that waits in a loop of its own spins for ever once a check has failed, since the simulator then stops time.
+
+
+## Three rounds, and less in each
+
+The tests had grown, and a run took 44 minutes on 32 cores. The aim is 25 from warm caches. The figures here are of small pieces, on a shared machine.
+
+### Most stories do start a thread
+
+We guessed that nearly every story has one thread, so that TSan need not even build them. **That was wrong.** With `pthread_create` traced, 3,301 of the 5,520 runs of a story started one, and they take 57% of the time.
+So did seeds of each of four kinds. All 23,902 threads had one entry point, which fits the thread that unmaps a slab when a client lets go of it.
+
+| Option | Under TSan | |
+| --- | --- | --- |
+| Every story | 140 core-minutes | Before |
+| Those that start a thread | About 85, and 6 to find them, by their share of the release build's time | **Chosen**, since it drops nothing that could fail |
+| Only the seeds | Under 10 at a guess, and 20 less of compiling | The next step, if time is short. That thread shares one queue under one lock, whatever the story, but this is an argument and no measurement |
+
+A list of such stories would go stale, so `scripts/threaded-stories.sh` asks the release build each time. It refuses their threads, since a story that finds the last one's thread still alive starts none.
+With the queue's lock taken out, the script failed with TSan's report of the race. A profile under TSan showed no one thing to mend: most of the time is in its checks of reads and writes.
+
+### What else changed
+
+| Change | Measured | Expected on 32 cores |
+| --- | --- | --- |
+| clang-tidy's passes are cached, by the contents of every file that it read | `src/meta/index/puts.cc`: 34 s, then 0.16 s. 210 sources and some headers are checked | Up to 4 minutes less when warm, and nothing when cold |
+| `make test` has 12 workers on 12 cores, for 8 on 16 | A sixteenth of its pytest tests passed with 2 workers on 2 cores, and used 0.49 of a core each. At that rate the whole takes 84 worker-minutes, which fits the round's 10:09 | 3 minutes less |
+| The engines get the cores that this frees: 10 workers, for 8 | Not measured | Up to a fifth less |
+| The simulator and clang-tidy start as soon as their builds end, and have no round of their own | Not measured | They fill the cores that idled while the engines were installed and the last build ended |
+| The seeds start before the shards, and count as 2 or 4 jobs | Shards take 2 to 5 s in the release build, so their own order matters little | A shorter tail |
+
+Under a sanitizer a worker keeps its two cores, and nothing runs beside tests that have deadlines, for the reasons above.
+
+### What was left out, again
+
+- **Precompiled headers.** Under ASan a story fell from 17.2 s to 7.6 s, and `puts.cc` from 9.8 s to 7.4 s. The headers took 26 s and 12 s to make, and the smaller had 252 MB.
+  For the stories that is under a minute of a cold run, and nothing of a warm one. ccache takes them only if told to ignore some macros, which we did not try.
+- **Another linker.** All 53 links of the release build take 8 s together.
+- **A larger compiler cache.** The simulator and its libraries under TSan are 290 MB of objects before compression, and ccache's default is 5 GB.
+- **One build for both ASan stages.** A suppression of the `vptr` check might replace `asan-starved`, and its compiling in a cold run. Not tried.

@@ -21,4 +21,4 @@ for path in "${!new[@]}"; do
   if [[ $path == *.h && ${new[${path%.h}.cc]:-} ]]; then headers+="|/$path\$"; else files+=("$path"); fi
 done
 echo "Checking ${#files[@]} files: ${files[*]}"
-echo "${files[@]}" | xargs -r -n 1 -P "$1" clang-tidy-19 -p build --quiet --header-filter="$headers"
+echo "${files[@]}" | xargs -r -n 1 -P "$1" .venv/bin/python scripts/cached_tidy.py "$headers"

@@ -19,6 +19,9 @@ file(GLOB_RECURSE stories CONFIGURE_DEPENDS stories/*.cc)
 add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)
 
+add_library(no_threads MODULE no_threads.cc)
+set_target_properties(no_threads PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 # In shards, since under a sanitizer they take over an hour of one core.
 foreach(shard RANGE 96)
   add_test(NAME sim.stories.${shard} COMMAND sim_stories --gtest_brief=1)
@@ -33,3 +36,7 @@ add_test(NAME sim.managed_seeds COMMAND rangewell-sim --first 40000001 --seeds 2
 add_test(NAME sim.more_managed_seeds COMMAND rangewell-sim --first 40000021 --seeds 280 --jobs 4)
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-replay.sh $<TARGET_FILE:rangewell-sim>)
 set_tests_properties(sim.more_seeds sim.hard_seeds sim.more_managed_seeds PROPERTIES LABELS release-only)
+# These start first, since each takes longer than a shard, and count as the jobs that they are.
+set_tests_properties(sim.seeds sim.disk_seeds sim.bad_disk_seeds sim.managed_seeds sim.replay
+                     PROPERTIES COST 1000 PROCESSORS 2)
+set_tests_properties(sim.more_seeds sim.hard_seeds sim.more_managed_seeds PROPERTIES COST 2000 PROCESSORS 4)
