@@ -606,6 +606,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
+- [two-pods-on-one-machine.md](bugs/two-pods-on-one-machine.md): Two pods on one machine counted as two failure domains
 - [two-pools-in-one-list.md](bugs/two-pools-in-one-list.md): With another pool's meta server in their list, clients and new nodes went over to it
 - [two-source-addresses.md](bugs/two-source-addresses.md): Removed objects were read again when two servers saw a node at different source addresses
 - [unacceptable-certificate-taken.md](bugs/unacceptable-certificate-taken.md): A server took up a certificate that nobody could accept

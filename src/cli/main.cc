@@ -294,7 +294,7 @@ class CommandLine {
         ->transform(kSwitch);
     node->add_flag("--share-memory", node_.config.share_memory, kShareMemoryHelp)->transform(kSwitch);
     node->add_option("--domain", node_.config.domain,
-                     "Failure domain: no two replicas share one (default: the host)")
+                     "Failure domain: no two replicas share one (default: the running kernel)")
         ->transform(Kind(ParseDomain));
     node->add_option("--replica-log", node_.replica_log,
                      "Append a line to this file for each replica that is stored, evicted or dropped")
@@ -327,7 +327,7 @@ class CommandLine {
         ->transform(kCount)
         ->default_str("the pool's, at first 2");
     meta->add_option("--domain", meta_.config.domain,
-                     "Failure domain: its shards' standbys are in others (default: the host)")
+                     "Failure domain: its shards' standbys are in others (default: the running kernel)")
         ->transform(Kind(ParseDomain));
     AddShedding(meta, meta_.config.shedding)->default_str("the pool's, at first on");
     meta->add_option_function<double>(

@@ -58,4 +58,10 @@ uint64_t ControlGroupMemoryLimit(const fs::path& root) {
   return least;
 }
 
+std::string BootId() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
 }  // namespace rangewell::io

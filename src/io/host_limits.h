@@ -1,8 +1,9 @@
-// What this process may use of its host, which in a container is far less than the host has.
+// This process's host, and what it may use of it, which in a container is far less than the host has.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 namespace rangewell::io {
 
@@ -13,5 +14,8 @@ int UsableCores(const std::filesystem::path& root = "/");
 
 // In bytes. UINT64_MAX if its control groups set none.
 uint64_t ControlGroupMemoryLimit(const std::filesystem::path& root = "/");
+
+// Names the running kernel, which its containers share. Empty if /proc does not tell.
+std::string BootId();
 
 }  // namespace rangewell::io

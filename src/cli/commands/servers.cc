@@ -89,6 +89,13 @@ int DefaultNodeThreads(uint64_t memory) {
   return static_cast<int>(std::clamp<uint64_t>(std::min(cores / 2, memory / kMemoryPerThread), 1, 8));
 }
 
+// Pods on one machine have addresses of their own, but fail with its kernel. Empty if that has no name.
+std::string DefaultDomain() {
+  constexpr size_t kShown = 13;  // 48 random bits.
+  const std::string boot = io::BootId();
+  return boot.empty() ? "" : "boot-" + boot.substr(0, kShown);
+}
+
 // Null if no address was given.
 Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& address, monitor::Site site) {
   if (address.empty()) return std::unique_ptr<monitor::HttpServer>();
@@ -154,6 +161,7 @@ Status RunNode(const NodeOptions& options) {
       !fits.ok() && !options.overcommit)
     return fits;
   config.network_stack = NetworkStack();
+  if (config.domain.empty()) config.domain = DefaultDomain();
   const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
@@ -210,6 +218,7 @@ Status RunCustodian(const launch::CustodianOptions& options) {
 
 Status RunMeta(const MetaOptions& options) {
   meta::Config config = options.config;
+  if (config.domain.empty()) config.domain = DefaultDomain();
   const auto process = Prepare(config.listen, config.advertise, options.server);
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();

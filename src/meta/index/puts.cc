@@ -137,7 +137,7 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
   std::set<std::string_view> large_enough;
   uint64_t largest = 0;
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (node.stream == 0) continue;
+    if (node.stream == 0 || node.displaced) continue;
     domains.insert(node.heartbeat.domain());
     if (node.heartbeat.largest_object() >= place.size()) large_enough.insert(node.heartbeat.domain());
     largest = std::max(largest, node.heartbeat.largest_object());
@@ -157,7 +157,8 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
     return wire::ResponseMessage(
         place.replicas() != 0 ? wire::INVALID : wire::UNAVAILABLE,
         fmt::format("{} replicas need as many nodes in different failure domains, and the pool has {}: "
-                    "ask for fewer replicas or add nodes",
+                    "ask for fewer replicas or add nodes. Nodes on one machine are one domain, even in "
+                    "containers, unless each is given its own --domain",
                     replicas, ever_seen));
   }
   if (large_enough.size() < std::min(replicas, domains.size())) {

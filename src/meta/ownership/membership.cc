@@ -44,6 +44,16 @@ bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
   return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
 }
 
+// Only of nodes that are up together, since a machine's domain gets a new name when it reboots.
+uint32_t DomainsUp(Roster& roster) {
+  std::set<std::string_view> domains;
+  for (const NodeInfo& node : roster.nodes()) {
+    if (node.up()) domains.insert(node.heartbeat.domain());
+    if (domains.size() == kMaxReplicas) break;
+  }
+  return domains.size();
+}
+
 }  // namespace
 
 Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
@@ -408,10 +418,7 @@ bool Membership::OwnsShards(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.shards(), [&](const auto& shard) { return shard.owner() == id_; });
 }
 
-void Membership::NoteNode(const wire::NodeHeartbeat& heartbeat) {
-  has_had_disks_ |= heartbeat.has_disks();
-  if (domains_.size() < kMaxReplicas) domains_.insert(heartbeat.domain());
-}
+void Membership::NoteNode(const wire::NodeHeartbeat& heartbeat) { has_had_disks_ |= heartbeat.has_disks(); }
 
 void Membership::Adopt(wire::PoolMap map) {
   if (map_.pool_id() == 0) {
@@ -503,7 +510,7 @@ void Membership::Amend(const StoredMap& stored) {
     next.set_settled(true);
     next.clear_settings_lost();  // It is a new pool, after all.
   }
-  next.set_max_domains(std::max<uint32_t>(next.max_domains(), domains_.size()));
+  next.set_max_domains(std::max(next.max_domains(), DomainsUp(roster_)));
   next.set_has_had_disks(has_had_disks());
   next.set_lost_epoch(std::max(next.lost_epoch(), lost_epoch_));
   restores_.Amend(next);

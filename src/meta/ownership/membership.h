@@ -223,7 +223,6 @@ class Membership {
   uint64_t latest_epoch_ = 0;
   uint64_t lost_epoch_ = 0;  // As in the PoolMap.
   std::map<uint64_t, Watch> watches_;
-  std::set<std::string> domains_;
   bool has_had_disks_ = false;
 
   bool polling_ = false;
