@@ -38,7 +38,7 @@ json Nodes(const wire::Description& description) {
   return nodes;
 }
 
-json HotObjects(const std::deque<meta::NodeInfo>& nodes, const std::optional<access::Grant>& visitor) {
+json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& visitor) {
   struct Heat {
     const wire::NodeHeartbeat::Hot* object = nullptr;
     uint64_t reads = 0;
@@ -48,7 +48,7 @@ json HotObjects(const std::deque<meta::NodeInfo>& nodes, const std::optional<acc
   for (const meta::NodeInfo& node : nodes) {
     if (!node.up()) continue;
     for (const wire::NodeHeartbeat::Hot& object : node.heartbeat.hot()) {
-      if (visitor && !visitor->Allows(access::Right::kRead, object.key())) continue;
+      if (!visitor.Allows(access::Right::kRead, object.key())) continue;
       Heat& heat = by_version[wire::VersionOf(object.version())];
       heat = {&object, heat.reads + object.reads(), heat.nodes + 1};
     }
@@ -60,12 +60,8 @@ json HotObjects(const std::deque<meta::NodeInfo>& nodes, const std::optional<acc
 
   json objects = json::array();
   for (const auto& [object, reads, node_count] : hottest) {
-    objects.push_back({{"key", visitor ? json(object->key()) : json()},
-                       // Its random end. It begins with a hash of the namespace.
-                       {"version", wire::VersionOf(object->version()).ToString().substr(24)},
-                       {"size", object->size()},
-                       {"reads", reads},
-                       {"nodes", node_count}});
+    objects.push_back(
+        {{"key", object->key()}, {"size", object->size()}, {"reads", reads}, {"nodes", node_count}});
   }
   return objects;
 }
@@ -92,7 +88,7 @@ Response StatusReport(meta::Server& server, const access::Grant& visitor, bool h
                  {"awaited", json(std::vector<std::string>(description.awaited_servers().begin(),
                                                            description.awaited_servers().end()))},
                  {"nodes", Nodes(description)},
-                 {"hot", HotObjects(server.nodes(), has_tokens ? std::optional(visitor) : std::nullopt)},
+                 {"hot", has_tokens ? HotObjects(server.nodes(), visitor) : json()},
                  {"namespaces", figures.namespaces},
                  {"tiers", figures.tiers},
                  {"advice", figures.advice},

@@ -10,7 +10,7 @@ namespace rangewell::monitor {
 Response StatusPage();
 
 // On the server's loop. It shows only the namespaces that `visitor` may watch, and the objects that it may
-// read. In a pool without tokens, every object goes by its version instead of its key.
+// read. In a pool without tokens, it shows no object, since a visitor proves nothing.
 Response StatusReport(meta::Server& server, const access::Grant& visitor, bool has_tokens);
 
 }  // namespace rangewell::monitor

@@ -55,7 +55,8 @@ def test_the_page_follows_the_pool(start_pool, browser):
         assert process["listen"] in text("#nodes" if name.startswith("node") else "#metas")
 
     with reading(cluster, {"private0": objects["private0"]}):
-        eventually(lambda: "version" in text("#hot") and text("#read_rate") != "0 B/s")
+        eventually(lambda: text("#read_rate") != "0 B/s")
+        assert "only in a pool with a secret" in text("#hot")
         assert "private" not in browser.page_source + cluster.get("meta:0", "/status.json")[1]
     assert not browser.get_log("browser")
 

@@ -1,13 +1,11 @@
-"""What a visitor to the `--http` port of a pool without a secret still learns."""
+"""What a visitor to the `--http` port of a pool without a secret learns."""
 
 import json
 from collections.abc import Callable
 
-from known.harm import known_issue, promise
 from local_pool import PATIENCE, LocalPool, eventually
 
 
-@known_issue()
 def test_the_status_page_shows_nothing_of_any_one_object(start_pool: Callable[..., LocalPool]) -> None:
     cluster = start_pool(secure=False, metas=1)
     rates: set[int] = set()
@@ -18,7 +16,7 @@ def test_the_status_page_shows_nothing_of_any_one_object(start_pool: Callable[..
             for _ in range(1 + len(rates)):
                 pool.read("hot", timeout=PATIENCE)
             report = json.loads(cluster.get("meta:0", "/status.json")[1])
-            promise(not report["hot"], f"it shows {report['hot']}")
+            assert not report["hot"]
             rates.add(sum(node["read_rate"] for node in report["nodes"]))
             return len(rates) > 10
 
