@@ -15,6 +15,29 @@ No rule can tell all such cases apart. A revocation that is stuck to a remark wh
 
 Another model found that `Revoke b` or `revoke=b`, appended to `revoke a` without a newline, made `a` valid again. The pattern now takes every spelling that a whole line may have, and no form of the word `unrevoke`. The same test has those, and failed before.
 
-**Still open.** `# do_not_revoke a` revokes `a`, since that is also how `revoke a` looks when it is appended to `# do_not_`. The token is then *denied* with the reason, so the operator learns of it.
+**Open for a while.** `# do_not_revoke a` revokes `a`, since that is also how `revoke a` looks when it is appended to `# do_not_`. The token is then *denied* with the reason, so the operator learns of it.
 
 A third tester, also a model, lost a revocation that was stuck to a remark ending in `é`, `/`, `]` or `---`. That is the worse mistake, so it now counts after anything but a blank, `#`, `(` or a single dash. After those it is still lost, with no word in the log.
+
+## No more guessing
+
+Three patterns had each been broken by the next tester, and a fourth would be too: `# do not ` with `revoke a` appended, and the remark `# do not revoke a`, are the same bytes. The patterns are gone.
+
+- A file with `revoke NAME` in a remark is refused, with the line's number and the reason. A server does not start on it, and `rangewell token` does not use it.
+- A running server takes the plain revocations of a refused file, as before. It also has what the file held a second ago, so it knows where an append began, and reads that as a new line.
+
+| Option | Why not |
+| --- | --- |
+| Only refuse | An appended revocation, which had mostly worked, would wait until someone read the log |
+| Refuse, and revoke to be safe | `# do not revoke a` would lock out an engine |
+| Refuse, and keep the pattern for running servers | Some remarks would still revoke |
+| Let `# revoke a` pass as a remark | It is also `#` with a revocation appended, which a restart would then undo in silence |
+| Refuse a file without a last newline | Many tools write secrets so, and it would not stop the append |
+
+**The cost.** A revocation can't be commented out, and an innocent remark can keep a server from starting. The changelog has the step.
+
+**What is left.** If the remark and the revocation reach a server within the same look at the file, it can't tell them from one remark. It logs the refusal and revokes nothing.
+The tester's script writes both at once, so its second half still reports that. A copy that appends two seconds later shows no harm.
+
+**The tests.** `test_a_remark_revokes_nothing`, `test_a_remark_that_could_be_a_revocation_is_refused` and `test_a_revocation_holds_though_it_is_appended_to_an_open_line` failed before.
+They replace the expected failure, and the nine lines of `test_a_revocation_holds_however_it_is_typed` that had `revoke` in a remark.

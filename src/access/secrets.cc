@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <regex>
 
 #include "base/text.h"
 
@@ -18,19 +17,37 @@ constexpr size_t kMinSecretBytes = 32;
 
 std::string IdOf(std::string_view secret) { return absl::BytesToHexString(Mac(secret, "id").substr(0, 4)); }
 
+constexpr absl::string_view kRevoke = "revoke";
+
 // What a line that begins with the word `revoke` lists, whether those are names or not.
 std::optional<std::vector<std::string>> Revocations(const std::string& line) {
-  const std::string word = "revoke";
-  if (!absl::StartsWithIgnoreCase(line, word) || IsName(line.substr(word.size(), 1))) return {};
-  const std::string list = line.substr(word.size(), line.find('#') - word.size());
+  if (!absl::StartsWithIgnoreCase(line, kRevoke) || IsName(line.substr(kRevoke.size(), 1))) return {};
+  const std::string list = line.substr(0, line.find('#')).substr(kRevoke.size());
+  const std::vector<std::string> items = absl::StrSplit(list, absl::ByAnyChar(" \t,;:="), absl::SkipEmpty());
   std::vector<std::string> names;
-  for (const auto item : absl::StrSplit(list, absl::ByAnyChar(" \t,;:="))) {
-    const std::string name = Unwrapped(std::string(item));
-    if (name.empty()) continue;
+  const auto add = [&](std::string_view item) {
+    const std::string name = Unwrapped(item);
+    if (name.empty()) return;
     const Result<Token> token = Token::Parse(name);
     names.push_back(token.ok() ? Claims::Parse(token->claims)->name : name);
+  };
+  for (const std::string& item : items) {
+    add(item);
+    // Another such line may have been appended where a newline was missing. Both readings count.
+    if (&item != &items.back() && absl::EndsWithIgnoreCase(item, kRevoke))
+      add(item.substr(0, item.size() - kRevoke.size()));
   }
   return names;
+}
+
+// `# do not revoke a` is also what appending `revoke a` makes of a last line `# do not `.
+bool RemarkCouldBeARevocation(const std::string& line) {
+  const auto begins_as_name = [](const std::string& name) { return IsName(name.substr(0, 1)); };
+  for (size_t at = line.find('#'); at < line.size(); ++at) {
+    const auto names = Revocations(line.substr(at));
+    if (names && std::ranges::any_of(*names, begins_as_name)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -40,6 +57,14 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
   const std::vector<std::string> lines = LinesOf(std::string(text));
   for (size_t number = 1; number <= lines.size(); ++number) {
     const std::string line = Unwrapped(lines[number - 1]);
+    if (RemarkCouldBeARevocation(line)) {
+      return Status(
+          Code::kInvalid,
+          fmt::format(
+              "line {} has `revoke` in a remark, as it would if a revocation had been appended to it: "
+              "give a revocation a line of its own, or reword or delete the remark",
+              number));
+    }
     if (const auto names = Revocations(line)) {
       if (!names->empty() && std::ranges::all_of(*names, IsName)) continue;
       return Status(Code::kInvalid, fmt::format("line {} must give only the names of tokens after `revoke`, "
@@ -70,12 +95,7 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
 }
 
 void Secrets::AddRevocationsOf(std::string_view text) {
-  // One that was appended to a file without a last newline is stuck to the line before. Both readings count.
-  static const std::regex stuck(R"(([^\s#(-]|--)(revoke[ \t,;:=]))", std::regex::icase);
-  static const std::regex negated(R"(\bunrevoke\b)", std::regex::icase);
-  const std::string whole = std::string(text);
-  for (const std::string& line :
-       LinesOf(whole + "\n" + std::regex_replace(std::regex_replace(whole, negated, ""), stuck, "$1\n$2"))) {
+  for (const std::string& line : LinesOf(std::string(text))) {
     if (const auto names = Revocations(Unwrapped(line))) revoked_.insert(names->begin(), names->end());
   }
 }
