@@ -1,4 +1,4 @@
-"""Today's servers start on the ledger and the disk that 217af9ec left. The sample has a README."""
+"""Today's servers start on the ledgers and disks that earlier releases left. Each sample has a README."""
 
 import gzip
 import shutil
@@ -6,36 +6,66 @@ import struct
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from cluster.faults.test_disks import disks  # noqa: F401
 from cluster.ledger_cells import sqlite_file
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
-SAMPLE = Path(__file__).parents[2] / "unit/node/stored-217af9ec"
+StartPool = Callable[..., LocalPool]
+SAMPLES = Path(__file__).parents[2] / "unit/node"
+ON_DISK = [f"k{i}" for i in range(11)]
 
 
-def test_the_disk_is_served_but_for_what_the_ledgers_logs_removed(
-    start_pool: Callable[..., LocalPool],
-    disks: Path,  # noqa: F811
-) -> None:
+def start_on(start_pool: StartPool, name: str, folder: Path) -> LocalPool:
+    sample = SAMPLES / f"stored-{name}"
     cluster = start_pool(nodes=1, metas=1, replicas=1, ledger="sqlite")
     cluster.kill("node:0", "meta:0")
     ledger = sqlite_file(cluster)
     shutil.rmtree(ledger.parent)
     ledger.parent.mkdir()
-    ledger.write_bytes(gzip.decompress((SAMPLE / "ledger.db.gz").read_bytes()))
-    drive = disks / "rangewell.disk"
+    ledger.write_bytes(gzip.decompress((sample / "ledger.db.gz").read_bytes()))
+    drive = folder / "rangewell.disk"
     drive.touch(mode=0o600)
     with drive.open("r+b") as file:
         file.truncate(16 << 20)
-        for offset, block in struct.iter_unpack("<Q4096s", (SAMPLE / "disk").read_bytes()):
+        for offset, block in struct.iter_unpack("<Q4096s", (sample / "disk").read_bytes()):
             file.seek(offset)
             file.write(block)
-    cluster.processes["node:0"]["argv"] += ["--disk", str(disks), "--disk-size", "16MiB"]
+    cluster.processes["node:0"]["argv"] += ["--disk", str(folder), "--disk-size", "16MiB"]
     cluster.restart("meta:0", "node:0")
-    cluster.await_page("node:0", "/readyz")
+    return cluster
 
+
+def assert_whole(cluster: LocalPool, keys: list[str]) -> None:
     with cluster.connect() as pool:
-        for key in (f"k{i}" for i in range(11) if i != 1):
+        for key in keys:
             read = eventually(lambda key=key: bytes(pool.read(key, timeout=PATIENCE)), despite=TRANSIENT)
             assert read == (f"{key};".encode() * 8192)[:8192]
+
+
+@pytest.mark.parametrize("name", ["217af9ec", "af5ea743"])
+def test_the_disk_is_served_but_for_what_the_ledgers_logs_removed(
+    start_pool: StartPool,
+    disks: Path,  # noqa: F811
+    name: str,
+) -> None:
+    cluster = start_on(start_pool, name, disks)
+    cluster.await_page("node:0", "/readyz")
+    assert_whole(cluster, [key for key in ON_DISK if key != "k1"])
+    with cluster.connect() as pool:
         assert eventually(lambda: pool.stat_many(["k1"], timeout=PATIENCE), despite=TRANSIENT) == [None]
+        assert pool.quota("tenant", timeout=PATIENCE) == (1 << 20 if name == "af5ea743" else None)
+
+
+def test_a_disk_that_was_held_is_served_only_when_the_operator_says(
+    start_pool: StartPool,
+    disks: Path,  # noqa: F811
+) -> None:
+    cluster = start_on(start_pool, "af5ea743/held", disks)
+    cluster.await_ready()
+    with cluster.connect() as pool:
+        assert not any(eventually(lambda: pool.stat_many(ON_DISK, timeout=PATIENCE), despite=TRANSIENT))
+        eventually(lambda: b"forgotten" in cluster.run("forget", "witnesses", "--yes").stdout)
+        eventually(lambda: all(pool.stat_many(ON_DISK, timeout=PATIENCE)), despite=TRANSIENT)
+    assert_whole(cluster, ON_DISK)

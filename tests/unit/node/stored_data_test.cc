@@ -1,4 +1,4 @@
-// What a real node of 217af9ec left opens whole. stored-217af9ec/README.md says what that is.
+// What real nodes of earlier releases left opens whole. Each sample has a README.
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
@@ -14,9 +14,13 @@ namespace {
 
 constexpr size_t kObjectBytes = 8192;
 
-std::ifstream Sample(const char* name) {
-  return {std::filesystem::path(RANGEWELL_SAMPLES) / "stored-217af9ec" / name, std::ios::binary};
-}
+class StoredData : public testing::TestWithParam<std::string> {
+ protected:
+  static std::ifstream Sample(const char* name) {
+    return {std::filesystem::path(RANGEWELL_SAMPLES) / ("stored-" + GetParam()) / name, std::ios::binary};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, StoredData, testing::Values("217af9ec", "af5ea743", "af5ea743/held"));
 
 io::Descriptor SealedMemory(std::ifstream file) {
   const std::string bytes(std::istreambuf_iterator<char>(file), {});
@@ -40,7 +44,7 @@ std::string BytesOf(const Store::Opened& object, storage::FakeDrive& drive) {
   return bytes;
 }
 
-TEST(StoredData, TheDiskAndTheKeptMemoryOfAnEarlierReleaseOpenTogether) {
+TEST_P(StoredData, TheDiskAndTheKeptMemoryOfAnEarlierReleaseOpenTogether) {
   const auto drive = std::make_shared<storage::FakeDrive>(16 * kMiB);
   std::ifstream blocks = Sample("disk");
   for (uint64_t offset = 0; blocks.read(reinterpret_cast<char*>(&offset), sizeof offset);)
@@ -64,7 +68,8 @@ TEST(StoredData, TheDiskAndTheKeptMemoryOfAnEarlierReleaseOpenTogether) {
   EXPECT_EQ(label.allegiance().pool_id(), restored->control.allegiance().pool_id());
   EXPECT_EQ(label.shards_size(), 4);
   EXPECT_EQ(found.replicas, restored->control.disk_replicas());
-  EXPECT_FALSE(found.kept);  // Only a counter ties the two together, so the owners must judge the label.
+  // In 217af9ec only a counter ties the two together, so the owners must judge the label.
+  EXPECT_EQ(found.kept, GetParam() != "217af9ec");
 
   std::set<std::string> keys;
   for (const Holding& holding : store.List()) {
