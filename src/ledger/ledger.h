@@ -45,6 +45,22 @@ struct Commit {
   bool too_large = false;
 };
 
+// What tells a ledger from a copy of it, and from itself once it has been restored. Whoever founds or
+// recovers a pool records `id` and `lead` once. Files that are put back in place, as by a machine's snapshot,
+// keep both.
+struct Identity {
+  // Of etcd's cluster, which outlasts its members. Or a hash of a file's inode and time of birth.
+  uint64_t id = 0;
+  // Raft's index less etcd's revision. Each revision takes an entry of Raft's log, so this never falls, but
+  // at a restore, which keeps the revision and begins the log afresh.
+  int64_t lead = 0;
+  // The two cannot be read at one instant, so the true lead may be this much more. It is not recorded.
+  int64_t slack = 0;
+
+  // `recorded` must have been written to the ledger before this one's page was read.
+  bool MayBe(const Identity& recorded) const { return id == recorded.id && lead + slack >= recorded.lead; }
+};
+
 struct Scan {
   std::string begin;  // The first key.
   std::string end;    // The first key that is not wanted.
@@ -52,6 +68,7 @@ struct Scan {
   bool urgent = false;
   bool with_age = false;
   bool keys_only = false;  // The values may be left out, and are then empty.
+  bool with_identity = false;
 };
 
 struct Page {
@@ -63,6 +80,7 @@ struct Page {
   bool new_log = false;
   uint64_t ledger_id =
       0;  // Of etcd's cluster. It outlasts its members, and a copy with other members has another.
+  Identity identity = {};  // If it was asked for.
 };
 
 // How full the ledger is, in bytes. It keeps the history of changes too, until that is compacted.

@@ -68,12 +68,16 @@ std::optional<std::string> BlockingLedger::Get(const std::string& key) {
   return page.cells.empty() ? std::nullopt : page.cells[0].value;
 }
 
-EtcdCluster::EtcdCluster(int size) : processes_(size) {
+EtcdCluster::EtcdCluster(int size, const std::string& program) : processes_(size) {
   for (int i = 0; i < size; ++i) {
     const std::string name = "member" + std::to_string(i);
     members_.push_back({name, *ports_.Reserve(), *ports_.Reserve(), folder_ / name});
   }
-  for (int i = 0; i < size; ++i) Start(i);
+  for (int i = 0; i < size; ++i) {
+    launch::Argv command = CommandOf(i);
+    if (!program.empty()) command.front() = program;
+    Run(i, command);
+  }
   for (int i = 0; i < size; ++i) AwaitServing(i);
 }
 
@@ -83,10 +87,52 @@ std::string EtcdCluster::address(int first) const {
   return launch::EtcdLedgerAddress(members);
 }
 
-void EtcdCluster::Start(int index) {
+launch::Argv EtcdCluster::CommandOf(int index) const {
   const auto commands = launch::EtcdCommands(members_);
-  ASSERT_TRUE(commands.ok()) << commands.status().ToString();
-  processes_[index] = std::move(*launch::Process::Start((*commands)[index], {}));
+  if (!commands.ok()) throw std::runtime_error(commands.status().ToString());
+  return (*commands)[index];
+}
+
+void EtcdCluster::Run(int index, const launch::Argv& command) {
+  processes_[index] = std::move(*launch::Process::Start(command, {}));
+}
+
+void EtcdCluster::Start(int index) { Run(index, CommandOf(index)); }
+
+void EtcdCluster::Replace(int index) {
+  const launch::EtcdMember& old = members_[index];
+  const int other = (index + 1) % static_cast<int>(members_.size());
+  const std::string id = Control(index, "endpoint status | cut -d, -f2 | tr -d '\\n'");
+  Kill(index);
+  std::filesystem::remove_all(old.data_dir);
+  // etcd refuses either while it has not been healthy for some seconds.
+  const auto change = [&](const std::string& arguments, const char* words) {
+    EXPECT_TRUE(Eventually([&] { return Control(other, arguments).find(words) != std::string::npos; }));
+  };
+  change("member remove" + id, "removed from");
+  change("member add " + old.name + " --peer-urls=http://" + old.peer, "added to");
+  launch::Argv command = CommandOf(index);
+  command.emplace_back("--initial-cluster-state=existing");
+  Run(index, command);
+  AwaitServing(index);
+}
+
+void EtcdCluster::SaveAndRestore() {
+  const int size = static_cast<int>(members_.size());
+  const std::string snapshot = folder_ / "snapshot";
+  Control(0, "snapshot save " + snapshot);
+  for (int i = 0; i < size; ++i) Kill(i);
+  for (int i = 0; i < size; ++i) {
+    std::filesystem::remove_all(members_[i].data_dir);
+    std::string arguments = "snapshot restore " + snapshot;
+    for (const std::string& flag : CommandOf(i)) {
+      if (flag.starts_with("--name") || flag.starts_with("--data") || flag.starts_with("--initial"))
+        arguments += " " + flag;
+    }
+    EXPECT_NE(Control(i, arguments).find("restored snapshot"), std::string::npos);
+    Start(i);
+  }
+  for (int i = 0; i < size; ++i) AwaitServing(i);
 }
 
 void EtcdCluster::StartAlone(int index) {

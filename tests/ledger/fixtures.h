@@ -56,7 +56,8 @@ class BlockingLedger {
 // Members of Debian's etcd-server on free loopback ports. The constructor waits until all serve.
 class EtcdCluster {
  public:
-  explicit EtcdCluster(int size);
+  // They first run `program`, if there is one.
+  explicit EtcdCluster(int size, const std::string& program = "");
 
   const std::string& member(int index) const { return members_[index].client; }
   std::string address(int first = 0) const;  // Of the ledger, with member `first` named first.
@@ -64,6 +65,8 @@ class EtcdCluster {
 
   void Start(int index);
   void StartAlone(int index);  // On an empty disk, as a cluster of its own.
+  void Replace(int index);     // By a new member at its addresses, as etcd's manual says.
+  void SaveAndRestore();       // Every member, from one snapshot, with the same names and addresses.
   void Kill(int index);
   void Pause(int index);
   void AwaitServing(int index) const;
@@ -72,6 +75,9 @@ class EtcdCluster {
   std::string Control(int index, const std::string& arguments) const;
 
  private:
+  launch::Argv CommandOf(int index) const;
+  void Run(int index, const launch::Argv& command);
+
   TempFolder folder_;
   launch::PortReservations ports_;
   std::vector<launch::EtcdMember> members_;

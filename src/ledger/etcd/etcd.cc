@@ -3,6 +3,7 @@
 #include <boost/asio/co_spawn.hpp>
 
 #include "base/values.h"
+#include "ledger/etcd/etcd_identity.h"
 #include "ledger/etcd/etcd_space.h"
 #include "ledger/etcd/etcd_vetting.h"
 #include "ledger/worker.h"
@@ -38,7 +39,10 @@ class Etcd final : public Backend {
 
   void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) override {
     IoThread& io_thread = scan.urgent ? urgent_ : bulk_;
-    io_thread.Call(etcd::ScanRequest(scan), deadline, [=, &io_thread](std::optional<etcd::Reply> reply) {
+    asio::awaitable<std::optional<etcd::Reply>> call =
+        scan.with_identity ? io_thread.identifier.Read(etcd::ScanRequest(scan), deadline)
+                           : io_thread.cluster.Call(etcd::ScanRequest(scan), deadline);
+    io_thread.Run(std::move(call), [=, &io_thread](std::optional<etcd::Reply> reply) {
       if (!reply || !scan.with_age) return done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
       io_thread.Call(etcd::StatusRequest(), deadline,
                      [done, page = std::move(reply->page)](std::optional<etcd::Reply> status) mutable {
@@ -70,7 +74,12 @@ class Etcd final : public Backend {
 
     void Call(etcd::Request request, Deadline deadline,
               std::function<void(std::optional<etcd::Reply>)> done) {
-      asio::co_spawn(worker.context(), cluster.Call(std::move(request), deadline),
+      Run(cluster.Call(std::move(request), deadline), std::move(done));
+    }
+
+    void Run(asio::awaitable<std::optional<etcd::Reply>> call,
+             std::function<void(std::optional<etcd::Reply>)> done) {
+      asio::co_spawn(worker.context(), std::move(call),
                      [done = std::move(done)](const std::exception_ptr&, std::optional<etcd::Reply> reply) {
                        done(std::move(reply));
                      });
@@ -78,6 +87,7 @@ class Etcd final : public Backend {
 
     Worker worker;
     etcd::Cluster cluster;
+    etcd::Identifier identifier{cluster};
   };
 
   IoThread urgent_;

@@ -73,7 +73,7 @@ Request CompactionRequest(const std::string& revision) {
   return {"/v3/kv/compaction", json{{"revision", revision}, {"physical", true}}.dump()};
 }
 
-Request StatusRequest() { return {"/v3/maintenance/status", "{}"}; }
+Request StatusRequest() { return {"/v3/maintenance/status", "{}", true}; }
 
 Request MemberListRequest() { return {"/v3/cluster/member/list", "{}"}; }
 
@@ -102,6 +102,7 @@ std::optional<Reply> ParseReply(std::string_view body) {
     if (reply.members == 0) reply.page.revision = Number(header.at("revision"));
     reply.page.ledger_id = reply.cluster;
     reply.log_entries = Number(answer.value("raftIndex", json("0")));
+    reply.applied_entries = Number(answer.value("raftAppliedIndex", json("0")));
     reply.bytes_in_use = Number(answer.value("dbSizeInUse", json("0")));
     reply.file_bytes = Number(answer.value("dbSize", json("0")));
     for (const std::string& error : answer.value("errors", std::vector<std::string>())) {

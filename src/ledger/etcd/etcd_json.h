@@ -38,7 +38,8 @@ struct Reply {
   bool lacks_revision = false;  // Of a scan of the past. Likewise.
   Page page;
   size_t members = 0;
-  uint64_t log_entries = 0;
+  uint64_t log_entries = 0;  // That the member knows to be committed.
+  uint64_t applied_entries = 0;
   uint64_t bytes_in_use = 0;
   uint64_t file_bytes = 0;
   std::vector<std::string> members_out_of_space;  // Their ids. While there is any, etcd takes no write.

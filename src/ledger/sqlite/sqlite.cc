@@ -11,6 +11,7 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "base/ids.h"
 #include "io/descriptor.h"
 #include "ledger/sqlite/sqlite_first_page.h"
 #include "ledger/sqlite/sqlite_tables.h"
@@ -30,6 +31,16 @@ constexpr Duration kRetryMendingAfter = 10s;
 constexpr Duration kReconnectAfter = 1s;
 
 constexpr std::array kFileSuffixes = {"", "-wal", "-shm"};
+
+// Not the device's number, which may change at a reboot or with a container's mounts. A new file often gets
+// the inode of one that was just deleted, but not its time of birth, where the file system keeps one.
+std::optional<Identity> IdentityOf(const io::Descriptor& file) {
+  struct statx facts {};
+  if (statx(file.number(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts) != 0) return std::nullopt;
+  if ((facts.stx_mask & STATX_BTIME) == 0) facts.stx_btime = {};
+  return Identity{.id = StableHash(fmt::format("{} {}.{}", facts.stx_ino, facts.stx_btime.tv_sec,
+                                               facts.stx_btime.tv_nsec))};
+}
 
 // The same query of both tables.
 class Rows {
@@ -124,6 +135,9 @@ class Connection {
         return {Code::kUnavailable, fmt::format("cannot look at the ledger's file {}{}: {}", path_, suffix,
                                                 std::generic_category().message(errno))};
     }
+    const std::optional<Identity> identity = IdentityOf(files_.front());
+    if (!identity) return {Code::kUnavailable, "cannot look at the ledger's file " + path_};
+    identity_ = *identity;
     return {};
   }
 
@@ -233,7 +247,7 @@ class Connection {
   // may be damaged.
   std::optional<Page> Select(const Scan& scan) {
     Execute("BEGIN");
-    Page page{.revision = Revision(db_.get())};
+    Page page{.revision = Revision(db_.get()), .identity = identity_};
     bool sound = Neighbours(db_.get()).AreSound(scan.begin);
     {
       Rows rows(db_.get(), "WHERE key >= ? ORDER BY key");
@@ -345,6 +359,7 @@ class Connection {
   Database db_{nullptr, &sqlite3_close};
   std::string path_;
   std::vector<io::Descriptor> files_;  // In the order of kFileSuffixes.
+  Identity identity_;
   std::atomic<bool> closed_ = false;
   bool failing_ = false;
   Deadline deadline_{};  // Of the work in hand.
