@@ -47,7 +47,8 @@ class Client {
   template <typename T>
   using Done = std::function<void(T)>;
 
-  // `address` is a comma-separated list of meta servers (HOST:PORT), of which any one is enough.
+  // `address` is a comma-separated list of meta servers (HOST:PORT), of which any one is enough. After
+  // `ID@`, only those of the pool with that id are used.
   static Result<std::unique_ptr<Client>> Connect(std::string_view address, const ClientOptions& options = {});
   ~Client();
 

@@ -11,6 +11,7 @@
 #include "arguments.h"
 #include "base/json.h"
 #include "base/limits.h"
+#include "base/pool_address.h"
 #include "base/text.h"
 #include "base/values.h"
 #include "call.h"
@@ -428,7 +429,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   module.attr("MAX_KEYS") = kMaxKeysPerCall;
   module.def("variable", &FromEnvironment);
   module.def("check_pool", [](const std::string& address, const std::string& name_space) {
-    for (const Status& status : {ParseAddresses(address).status(), CheckNamespace(name_space)}) {
+    for (const Status& status : {ParsePoolAddress(address).status(), CheckNamespace(name_space)}) {
       if (!status.ok()) Raise(status);
     }
   });

@@ -24,9 +24,10 @@ def connect(
 ) -> "Pool":
     """Connects to a pool, or raises `Unavailable` if none answers within `timeout` seconds.
 
-    `address` is a comma-separated list of meta servers, of which any one is enough. The default is
-    $RANGEWELL_POOL, or else what a bare `rangewell up` started. The same key in two namespaces names two
-    objects. `threads` is how many move bytes; 0 picks a number to suit the machine.
+    `address` is a comma-separated list of meta servers, of which any one is enough. After `ID@`, only those
+    of the pool with that id are used. The default is $RANGEWELL_POOL, or else what a bare `rangewell up`
+    started. The same key in two namespaces names two objects. `threads` is how many move bytes; 0 picks a
+    number to suit the machine.
 
     A pool that has a secret raises `Denied` without a `token` or a `token_file`, whose defaults are
     $RANGEWELL_TOKEN and $RANGEWELL_TOKEN_FILE. `tls_ca_file` ($RANGEWELL_TLS_CA) turns TLS on, and holds the

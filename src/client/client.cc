@@ -11,6 +11,7 @@
 
 #include "access/key_sources.h"
 #include "base/limits.h"
+#include "base/pool_address.h"
 #include "base/text.h"
 #include "base/values.h"
 #include "client/engine.h"
@@ -98,13 +99,13 @@ class LatestObstacle {
 }  // namespace
 
 struct Client::Impl {
-  Impl(int thread_count, std::vector<std::string> metas, std::string name_space, access::KeyWatcher watcher,
+  Impl(int thread_count, PoolAddress address, std::string name_space, access::KeyWatcher watcher,
        bool shared_memory)
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
         timer(1, "timer"),
-        engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
-               keys.credentials(), shared_memory) {
+        engine(threads.loops(), *timer.loops().front(), std::move(address.servers), std::move(name_space),
+               keys.credentials(), shared_memory, address.pool_id) {
     threads.Start();
     timer.Start([] {
       io::StopLastForForks();
@@ -119,7 +120,7 @@ struct Client::Impl {
     timer.Stop();
   }
 
-  static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
+  static Result<std::shared_ptr<Impl>> Start(PoolAddress address, const ClientOptions& options);
   Status Reach(Deadline deadline, LatestObstacle& obstacle);
 
   // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
@@ -157,8 +158,7 @@ struct Client::Impl {
   client::Engine engine;
 };
 
-Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::string> metas,
-                                                          const ClientOptions& options) {
+Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(PoolAddress address, const ClientOptions& options) {
   const auto destroy = [](Impl* impl) {
     if (impl->abandoned()) return;
     impl->Stop();  // Unguarded, since they may be waiting for a fork.
@@ -174,7 +174,7 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
     const int threads = options.threads != 0 ? options.threads : DefaultThreads();
     const Result<bool> shares = SwitchFromEnvironment("RANGEWELL_SHARED_MEMORY", true);
     if (!shares.ok()) return shares.status();
-    return std::shared_ptr<Impl>(new Impl(threads, std::move(metas), options.name_space, std::move(*keys),
+    return std::shared_ptr<Impl>(new Impl(threads, std::move(address), options.name_space, std::move(*keys),
                                           *shares && options.shared_memory),
                                  destroy);
   } catch (const std::exception& error) {
@@ -206,8 +206,8 @@ Client::~Client() {
 }
 
 Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
-  auto metas = ParseAddresses(address);
-  if (!metas.ok()) return metas.status();
+  auto pool = ParsePoolAddress(address);
+  if (!pool.ok()) return pool.status();
   if (Status status = CheckNamespace(options.name_space); !status.ok()) return status;
   if (options.threads < 0 || options.threads > kMaxThreads) {
     return Status(Code::kInvalid,
@@ -217,8 +217,8 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   const Deadline deadline =
       Deadline::clock::now() + std::clamp<Duration>(options.connect_timeout, 0s, kMaxCallTime);
   const auto obstacle = std::make_shared<LatestObstacle>(address);
-  std::packaged_task attempt([=, metas = std::move(*metas)]() -> Result<std::unique_ptr<Client>> {
-    auto impl = Impl::Start(metas, options);
+  std::packaged_task attempt([=, pool = std::move(*pool)]() -> Result<std::unique_ptr<Client>> {
+    auto impl = Impl::Start(pool, options);
     io::FreeOpenSslThreadState();
     if (!impl.ok()) return impl.status();
     if (Status reached = (*impl)->Reach(deadline, *obstacle); !reached.ok()) return reached;

@@ -101,9 +101,11 @@ Result<std::vector<uint64_t>> CheckObjects(const std::string& name_space, std::v
 }  // namespace
 
 Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory)
+               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory,
+               uint64_t pool_id)
     : name_space_(std::move(name_space)),
-      context_(std::make_unique<Context>(loops, timer_loop, std::move(metas), credentials, shared_memory)) {}
+      context_(std::make_unique<Context>(loops, timer_loop, PoolAddress{pool_id, std::move(metas)},
+                                         credentials, shared_memory)) {}
 
 Engine::~Engine() { EndCalls(); }
 

@@ -19,9 +19,11 @@ class Engine {
   template <typename T>
   using Done = Client::Done<T>;
 
-  // `timer_loop` ends calls at their deadlines, so it should have nothing else to do.
+  // `timer_loop` ends calls at their deadlines, so it should have nothing else to do. With a `pool_id`
+  // it uses no other pool.
   Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-         std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory = true);
+         std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory = true,
+         uint64_t pool_id = 0);
   ~Engine();
 
   // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are

@@ -43,8 +43,12 @@ bool CanBeForwarded(const wire::Message& call) {
 
 }  // namespace
 
-Router::Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds)
-    : loop_(loop), credentials_(std::move(credentials)), seeds_(std::move(seeds)) {
+Router::Router(io::Loop& loop, access::CredentialsPtr credentials, PoolAddress address)
+    : loop_(loop),
+      credentials_(std::move(credentials)),
+      named_pool_(address.pool_id),
+      seeds_(std::move(address.servers)) {
+  if (named_pool_ != 0) return;
   for (const std::string& seed : seeds_) doubtful_seeds_[seed] = Seed::kUnheard;
 }
 
@@ -295,6 +299,7 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
     std::unique_ptr<io::Timer> patience = nullptr;  // Set once there is an answer.
     std::string errors = {};
     bool denied = false;
+    bool all_of_other_pools = true;
 
     void Succeed() {
       if (done) std::exchange(done, nullptr)(Status());
@@ -321,9 +326,17 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
       }
       if (attempt->patience) return (proven_ && rest_are_members) || last ? attempt->Succeed() : void();
       std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
+      const auto other = other_pools_.find(server.address());
+      if (other != other_pools_.end()) {
+        error = fmt::format("it is of the pool {}, not {}", FormatPoolId(other->second),
+                            FormatPoolId(named_pool_));
+      }
+      attempt->all_of_other_pools &= other != other_pools_.end();
       attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
       attempt->denied |= server.denied();
       if (!last) return;
+      if (attempt->all_of_other_pools)
+        return attempt->done({Code::kInvalid, attempt->errors + ". Check the address"});
       if (attempt->denied) return attempt->done({Code::kDenied, attempt->errors});
       attempt->done({Code::kUnavailable, "no pool answers (" + attempt->errors +
                                              "). Check the address, or start one with `rangewell up`, "
@@ -361,7 +374,13 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     bool answered = answer != nullptr && answer->has_map();
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
+    other_pools_.erase(server.address());
     if (!answered) return done(false);
+    if (const uint64_t pool = answer->map().pool_id(); named_pool_ != 0 && pool != 0 && pool != named_pool_) {
+      other_pools_[server.address()] = pool;
+      std::erase(former_members_, server.address());
+      return done(false);
+    }
     NoteSeed(server.address(), *answer);
     if (!proven_ || SamePool(answer->map(), map_)) {
       if (!answer->unconfirmed() && !answer->unproven()) ledger_seen_ = std::max(ledger_seen_, asked);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/pool_address.h"
 #include "rangewell/status.h"
 #include "wire/caller.h"
 
@@ -16,7 +17,7 @@ namespace rangewell::client {
 // The map may be out of date. That costs a retry, since a server that is not the owner says so.
 class Router {
  public:
-  Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds);
+  Router(io::Loop& loop, access::CredentialsPtr credentials, PoolAddress address);
 
   struct Route {
     wire::Caller* owner = nullptr;
@@ -90,7 +91,9 @@ class Router {
 
   io::Loop& loop_;
   const access::CredentialsPtr credentials_;
+  const uint64_t named_pool_;  // By the address, or 0.
   const std::vector<std::string> seeds_;
+  std::map<std::string, uint64_t> other_pools_;  // The servers that last answered for another than that.
   // The seeds that have never been seen in the client's pool. One that leaves it later is just a stray.
   enum class Seed { kUnheard, kInAnotherPool };
   std::map<std::string, Seed> doubtful_seeds_;

@@ -18,7 +18,7 @@
 namespace rangewell::client {
 
 struct Context {
-  Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
+  Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, PoolAddress address,
           access::CredentialsPtr own_credentials, bool shared_memory)
       : credentials(std::move(own_credentials)),
         calls(timer_loop, loops),
@@ -27,7 +27,7 @@ struct Context {
                                   : nullptr),
         io_threads(MakeIoThreads(loops, credentials, dispatcher, local_nodes.get())),
         views(loops.front()->Random()),
-        router(*loops.front(), credentials, std::move(metas)),
+        router(*loops.front(), credentials, std::move(address)),
         resolver(io_threads.front()->connections(), router, tallies) {}
 
   // The earliest of the least loaded, so that a quiet client keeps to few threads and few connections.
