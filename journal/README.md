@@ -34,6 +34,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Storing | |
 | --- | --- |
 | [ledger.md](ledger.md) | etcd and SQLite behind two calls |
+| [ledger-identity.md](ledger-identity.md) | Telling a ledger from its copy, and from its restored self |
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
 | [identity.md](identity.md) | A node is what it says it is, and not where a server sees it |
