@@ -32,10 +32,23 @@ That was not enough after a loss of power, on two seeds of four: the node's earl
 The message now says that the drive only may be its own, to start the nodes that are down first, and what the command gives up. The drain still fails: exempting a restarting node's drives would also exempt those of the drained node's earlier address.
 Only the words changed, so no test was added.
 
-## Still open
+## At a new address, with nothing skipped
 
-A node at a new address that has skipped nothing is still called empty. It has made a new file where its SSD should be, or the drive was taken out of `--disk`. The pool goes on awaiting the drive, and `status` names it.
-Counting blank drives too would fail the drain of every node in its first run while any other is down. `ButThereItStillSucceedsIfItsNodeMissesNone` shows it.
+A node at a new address that had skipped nothing was still called empty. It had made a new file where its SSD should be, or the drive was taken out of `--disk`. On real processes the drain exited with 0, and left 487 of 977 objects behind.
+
+**The fix** has two halves, and each has a story that failed without it on all four seeds.
+
+- A drive that is left behind follows one that was beside it to its new address, in the log. So the evidence outlasts restarts of the node and of the servers. `AndIfItHasBroughtOnlyItsOtherDriveThere`.
+- A node with a new drive, or none, is suspected of any absent drive, unless the two have been heard side by side. `SoItDoesThereIfItsNodeMissesNone`, which takes the place of `ButThereItStillSucceedsIfItsNodeMissesNone`, and `ButNotForANodeThatHasRunBesideIt`.
+
+**Wrong guess.** The first version moved only drives that were left out. But the stopped node at the old address still stood for its other drive, so none was.
+
+**The cost.** A server that has started since a node with disks went down has not heard it beside anyone. Nodes in their first run, and those without disks, then can't finish a drain until it is back or forgotten.
+Suspecting every node that has started since would do that to all of them.
+
+**Two runs that look alike.** In one, a host's only drive is not mounted, and its node starts twice at a new address. In the other that host is down, and a new host's node starts twice. The drain must succeed in the second, or no node could be drained beside a dead one.
+
+## Still open
 
 After a wipe, or a restore to before the drive's first use, the log no longer names the drive, and the drain succeeds. The same tester left 151 of 1,200 objects behind so. `SoItStillDoesAfterAWipe` shows it.
 Failing whenever a node has skipped a drive and the log awaits unnamed nodes was weighed, and not built. After any wipe, each diskless host of `deploy/` could then be drained only after `forget absent`, which destroys.

@@ -164,8 +164,9 @@ void DrainOperation::Follow(const PoolStatus& pool, const NodeStatus& node) {
     return EndIfItLasts(
         {Code::kUnavailable,
          fmt::format(
-             "the drain cannot finish: {} runs without one of its drives, and the pool awaits a drive that "
-             "may be that one. Start a node with it, and any other node that is down, so that no object is "
+             "the drain cannot finish: the pool awaits a drive that may be one of {}'s. Start a node with "
+             "it, "
+             "and any other node that is down, so that no object is "
              "left behind. `rangewell forget absent` gives up the objects of every absent drive and node",
              node_)});
   }

@@ -60,6 +60,27 @@ NodeList::Drives Unaccounted(const NodeList::Drives& named, const NodeList::Driv
   return rest;
 }
 
+// Drives that are left behind follow one that has moved, since their node may only have a new address.
+void FollowMoves(const NodeList::Drives& before, NodeList::Drives& after) {
+  NodeList::Drives gone, come;
+  std::ranges::set_difference(before, after, std::back_inserter(gone), {}, PlaceOf, PlaceOf);
+  std::ranges::set_difference(after, before, std::back_inserter(come), {}, PlaceOf, PlaceOf);
+  for (const NodeList::Drive& arrived : come) {
+    const auto left = std::ranges::find(gone, arrived.id, &NodeList::Drive::id);
+    if (left == gone.end()) continue;
+    for (NodeList::Drive& fellow : after) {
+      if (fellow.address == left->address && Has(before, fellow.id) && !Has(come, fellow.id))
+        fellow.address = arrived.address;
+    }
+  }
+  std::ranges::sort(after);
+}
+
+// Whether it may be a node of which the pool knows drives under another address.
+bool MayHaveLostDrives(const NodeInfo& node) {
+  return !node.heartbeat.has_disks() || node.heartbeat.blank_drive();
+}
+
 }  // namespace
 
 const NodeList::Drives& NamedDrives::Named() const {
@@ -138,6 +159,7 @@ void NamedDrives::Update() {
     named.push_back(drive);
   }
   std::ranges::sort(named);
+  FollowMoves(Named(), named);
   Log(std::move(named));
 }
 
@@ -159,8 +181,23 @@ bool NamedDrives::OutlastsDrainOf(const NodeInfo& node) const {
     return &each == &node ||
            (each.up() && each.address() != node.address() && each.heartbeat_at > node.started);
   });
+  const auto was_anothers = [&](const Drive& drive) {
+    return std::ranges::any_of(services_.roster.nodes(), [&](const NodeInfo& other) {
+      return other.heartbeat_at > node.started && StableHash(other.address()) == drive.address;
+    });
+  };
+  // After a loss of power, a drive that has moved may pass for a clone, and so also keep its earlier name.
+  const auto has = [&](const Drive& drive) {
+    return std::ranges::count(node.heartbeat.drives(), drive.id) > 0;
+  };
+  const auto was_beside_its_own = [&](const Drive& drive) {
+    return !has(drive) && std::ranges::any_of(Named(), [&](const Drive& fellow) {
+      return fellow.address == drive.address && has(fellow);
+    });
+  };
   return std::ranges::any_of(Unaccounted(Named(), running), [&](const Drive& drive) {
-    return (drive.address == StableHash(node.address()) || node.heartbeat.unread_drives() > 0) &&
+    return (drive.address == StableHash(node.address()) || was_beside_its_own(drive) ||
+            node.heartbeat.unread_drives() > 0 || (MayHaveLostDrives(node) && !was_anothers(drive))) &&
            !IsNeedless(drive);
   });
 }

@@ -22,8 +22,9 @@ class NamedDrives {
   bool any_left_out() const { return !left_out_since_.empty(); }
   // Not those that a restart or a new stream explains, nor those of a node that is itself still awaited.
   std::vector<uint64_t> LongLeftOut() const;
-  // Whether a node has been drained of all but a drive that was last at its address. If it misses a drive,
-  // any that is awaited may be that one, since its address may have changed.
+  // Whether a node has been drained of all but a drive that may be its own: one that was last at its address,
+  // or beside one that it has. Its address may have changed, so any other may be too, if it misses a drive.
+  // So may one that went before it started, if it has a new drive or none.
   bool OutlastsDrainOf(const NodeInfo& node) const;
 
   // These two take the same addresses as those of Views, and Forget follows that one's.

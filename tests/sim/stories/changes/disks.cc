@@ -1164,13 +1164,41 @@ TEST_P(Disks, ADrainAlsoFailsAtANewAddressIfItsNodeMissesOne) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
-// A known issue. Nothing tells it from a new node beside one that is down.
-TEST_P(Disks, ButThereItStillSucceedsIfItsNodeMissesNone) {
+// It has made a new file in that one's place, or is given no drive at all.
+TEST_P(Disks, SoItDoesThereIfItsNodeMissesNone) {
   BeginWithOneCopy();
   Program& moved = LeaveOutAtANewAddress(/*missing=*/0, /*blank=*/GetParam() % 2);
-  EXPECT_TRUE(Drain(moved).ok());
+  EXPECT_EQ(Drain(moved).code(), Code::kUnavailable);
+  RestartMetas();
+  EXPECT_EQ(Drain(moved).code(), Code::kUnavailable);
   StartFromBackup(moved);
   ExpectServed(moved);
+  EXPECT_TRUE(Drain(moved).ok());
+}
+
+TEST_P(Disks, AndIfItHasBroughtOnlyItsOtherDriveThere) {
+  BeginWithOneCopy(/*drives=*/2);
+  const size_t other = 1 - holder->CopyOf(version).medium;
+  Program& moved = LeaveOutAtANewAddress(/*missing=*/0, /*blank=*/0);
+  sim->Kill(moved);
+  moved.media = {backup[other]};
+  sim->Start(moved);
+  AwaitLease(moved);
+  sim->RunFor(kCheckpointed);
+  if (GetParam() > 2) RestartMetas();
+  EXPECT_EQ(Drain(moved).code(), Code::kUnavailable);
+  StartFromBackup(moved);
+  ExpectServed(moved);
+  EXPECT_TRUE(Drain(moved).ok());
+}
+
+TEST_P(Disks, ButNotForANodeThatHasRunBesideIt) {
+  BeginWithOneCopy();
+  Program& added = sim->AddNode();
+  sim->RunFor(5s);
+  sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
+  sim->RunFor(kCheckpointed);
+  EXPECT_TRUE(Drain(added).ok());
 }
 
 // A known issue. The repaired log no longer names the drive. The later seeds have no wipe.
