@@ -134,8 +134,7 @@ class Client {
   // Declares that the meta server or node at this address is dead, so that no change waits for it. If it
   // still runs beyond a partition, readers there may see removed objects. Returns false if the pool counts on
   // no such process, and kInvalid if the pool still hears it. The address "absent" means every node that has
-  // been away for longer than a lease. "witnesses" means those that held objects wait for, after the ledger
-  // has lost writes. Those objects are then served, though they may have been removed.
+  // been away for longer than a lease.
   Result<bool> Forget(std::string_view address, ForgetOptions options = {});
 
   // Limits the memory that a namespace's replicas take, in all the nodes together. Past it, the namespace's

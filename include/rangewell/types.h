@@ -199,7 +199,7 @@ struct NodeStatus {
   bool reached = true;          // False if a meta server that hears it has not got through to its address.
   bool restarting = false;      // It is not up, but has lately said that it will be back with its replicas.
   bool drive_left_out = false;  // It has been drained, but for a drive that it had and that the pool awaits.
-  uint32_t held_shards = 0;     // Those in which it has objects that the pool cannot vouch for.
+  bool unproved = false;        // It has a drive that stays out until `rangewell recover` is told.
   // What it kept through its last restart,
   uint64_t kept_replicas = 0;
   uint64_t kept_bytes = 0;
@@ -263,6 +263,7 @@ struct PoolStatus {
   std::vector<NamespaceStatus> namespaces;  // Those that the token names, the largest first.
   std::vector<TierStatus> tiers;
   std::vector<std::string> advice;  // On sizing, for people.
+  std::string halted;  // Why a meta server cannot trust its ledger, and what to do. Empty if all can.
 };
 
 }  // namespace rangewell

@@ -306,7 +306,7 @@ void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options
 
 void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done) {
   const Result<HostAndPort> address = ParseAddress(process);
-  const bool group = process == wire::kAbsentNodes || process == wire::kLostWitnesses;
+  const bool group = process == wire::kAbsentNodes;
   if (!group && !address.ok()) return Reject(address.status(), std::move(done));
   const auto call = NewCall<Result<bool>>(
       Now() + Bounded(options.timeout),

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "meta/figures.h"
 #include "wire/absent_nodes.h"
-#include "wire/fields.h"
+#include "wire/generation.h"
 
 namespace rangewell::meta {
 namespace {
@@ -17,14 +17,23 @@ constexpr size_t kMaxQueuedToForward = 2 * wire::kLargeFrameBytes;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
 constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
 
+wire::Admissions AdmissionsOf(const std::vector<uint64_t>& stocks, const wire::Admissions& all) {
+  wire::Admissions theirs;
+  for (const uint64_t name : stocks) {
+    if (std::ranges::binary_search(all.kept(), name)) theirs.add_kept(name);
+    if (std::ranges::binary_search(all.dropped(), name)) theirs.add_dropped(name);
+  }
+  theirs.set_parent(all.parent());
+  *theirs.mutable_floors() = all.floors();
+  return theirs;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& ledger, Config config) {
-  if (config.replicas == 0u || config.replicas > kMaxReplicas || config.shards == 0 ||
-      config.shards > kMaxShards) {
-    return Status(Code::kInvalid,
-                  fmt::format("a pool has 1 to {} replicas and 1 to {} shards", kMaxReplicas, kMaxShards));
-  }
+  if (config.pool_id == 0) return Status(Code::kInvalid, "a meta server needs its pool's id");
+  if (config.replicas == 0u || config.replicas > kMaxReplicas)
+    return Status(Code::kInvalid, fmt::format("a pool has 1 to {} replicas", kMaxReplicas));
   std::unique_ptr<Server> server(new Server(loop, ledger, std::move(config)));
   Server& self = *server;
   auto listener =
@@ -45,9 +54,12 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
 }
 
 void Server::FollowMap() {
-  const uint64_t pool = membership_->map().pool_id();
-  const bool new_pool = std::exchange(announced_pool_, pool) != pool;
-  if (new_pool) membership_->set_reception(reception_.Of(membership_->map()));
+  const uint64_t generation = membership_->map().generation().id();
+  const bool new_generation = std::exchange(announced_generation_, generation) != generation;
+  for (auto next = node_peers_.begin(); next != node_peers_.end();) {
+    const auto [node, peer] = *next++;
+    if (!Takes(roster_[node].heartbeat)) Close(peer, "it has yet to enter the pool's generation");
+  }
   shards_->FollowMap();
   if (quotas_->FollowMap()) {
     for (const auto& [node, peer] : node_peers_) HeartbeatSoon(node);
@@ -56,7 +68,7 @@ void Server::FollowMap() {
   // left.
   std::vector<std::string> members;
   for (const wire::Member& member : membership_->map().members()) members.push_back(member.address());
-  if (std::exchange(announced_members_, members) == members && !new_pool) return;
+  if (std::exchange(announced_members_, members) == members && !new_generation) return;
   for (const auto& [id, peer] : peers_) {
     if (peer.node_clock_ns) SendHeartbeat(id);
     if (peer.follows_map) Send(id, 0, MapMessage());
@@ -65,24 +77,18 @@ void Server::FollowMap() {
 
 wire::PoolMap Server::PublicMap() const {
   wire::PoolMap map = membership_->map();
-  if (map.has_settings()) map.mutable_settings()->clear_quotas(), map.mutable_settings()->clear_set_since();
+  if (map.has_settings()) map.mutable_settings()->clear_quotas();
+  map.clear_admissions();
+  map.set_pool_id(config_.pool_id);
   return map;
 }
 
 wire::Message Server::MapMessage() const {
   wire::Message message;
   *message.mutable_map() = PublicMap();
-  for (const std::string& place : ledger_.vetted_addresses())
-    message.mutable_map()->add_ledger(StableHash(place));
   message.set_unconfirmed(!membership_->confirmed());
   message.set_unproven(membership_->unproven());
   return message;
-}
-
-void Server::CountReception() {
-  const bool was_disowned = membership_->disowned();
-  membership_->set_reception(reception_.Of(membership_->map()));
-  if (was_disowned != membership_->disowned()) shards_->FollowMap();
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
@@ -115,7 +121,6 @@ void Server::Close(uint64_t peer, const std::string& why) {
     quotas_->StopCounting(node->id);
     roster_.Disconnected(*node);
   }
-  if (reception_.Forget(peer)) CountReception();
 }
 
 void Server::Send(uint64_t peer, uint64_t call, wire::Message message) {
@@ -137,13 +142,8 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     stats_.denials += request.refusal == wire::DENIED ? 1 : 0;
     return respond(wire::ResponseMessage(request.refusal, request.reason));
   }
+  if (message.for_pool() != 0 && message.for_pool() != config_.pool_id) return respond({});
   if (message.has_announcement()) return TakeAnnouncement(message, respond);
-  // A client takes that as it would a server that is down, and turns to the others.
-  if (membership_->disowned() && !message.has_node_heartbeat() && peers_.at(peer).node == nullptr)
-    return Close(peer, "this server is of another pool");
-  // A server that has yet to read a map has no shards, and says what it is waiting for.
-  const uint64_t pool = membership_->map().pool_id();
-  if (message.for_pool() != 0 && pool != 0 && message.for_pool() != pool) return respond({});
   wire::Channel* channel = peers_.at(peer).channel.get();
   // While the ledger is away nobody replaces a dead owner, and this server's own answer says so.
   if (message.forward_to() != 0 && !membership_->ledger_lost()) return Forward(peer, message, respond);
@@ -170,6 +170,12 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
                                        : respond(Drain(message.drain()));
     case wire::Message::kForget:
       return Forget(message.forget(), respond);
+    case wire::Message::kRollCall:
+      return CallRoll(message.roll_call(), respond);
+    case wire::Message::kNodeRoll:
+      if (auto& [id, asker] = peers_.at(peer).roll_call; asker && id == message.id())
+        std::exchange(asker, nullptr)(std::move(message));
+      return;
     case wire::Message::kQuotaCall:
       return respond(quotas_->Answer(message.quota_call()));
     case wire::Message::kGetMap:
@@ -193,11 +199,8 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
 }
 
 void Server::TakeAnnouncement(const wire::Message& message, const Respond& respond) {
-  for (const wire::Announcement::Shard& shard : message.announcement().shards()) {
-    if (message.for_pool() != shards_->polls().pool_id()) continue;
+  for (const wire::Announcement::Shard& shard : message.announcement().shards())
     shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
-    membership_->NoteEpoch(shard.view().id().epoch());
-  }
   membership_->ReadQuotas(message.announcement().quotas_revision(), [respond](bool read) {
     respond(wire::ResponseMessage(read ? wire::OK : wire::RETRY));
   });
@@ -266,7 +269,7 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
                            : message.has_commit() ? message.commit().key()
                                                   : message.remove().key();
   if (!IsQualifiedKey(key)) return respond(wire::ResponseMessage(wire::INVALID, "the key is malformed"));
-  if (membership_->ledger_lost()) return respond(wire::ResponseMessage(wire::NO_LEDGER));
+  if (membership_->ledger_lost()) return respond(NoLedger());
   // Not a final answer: the trouble may be over, with the last attempt still waiting out its timeout.
   if (logs_stalled())
     return respond(wire::ResponseMessage(wire::RETRY, "the ledger takes no writes from the key's owner"));
@@ -300,7 +303,7 @@ void Server::HandleNamespaceCall(const wire::Message& call, const Respond& respo
   const bool whole_namespace = prefix.size() == NamespaceOf(prefix).size() + 1;
   if (!whole_namespace && !(call.has_list() && IsQualifiedKey(prefix)))
     return respond(wire::ResponseMessage(wire::INVALID, "the prefix is malformed"));
-  if (membership_->ledger_lost()) return respond(wire::ResponseMessage(wire::NO_LEDGER));
+  if (membership_->ledger_lost()) return respond(NoLedger());
   if (const uint32_t count = membership_->map().shards_size(); count > 0 && index >= count)
     return respond(wire::ResponseMessage(wire::INVALID, "the pool has no such shard: begin again"));
   Shard* shard = shards_->Find(index);
@@ -355,7 +358,9 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
       std::ranges::count(membership_->map().members(), dead, &wire::Member::address) > 0)
     return respond(wire::ResponseMessage(wire::INVALID, dead + " has just been heard from: stop it first"));
   if (membership_->ledger_lost())
-    return respond(wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
+    return respond(membership_->halted()
+                       ? NoLedger()
+                       : wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
   if (!shards_->AllOpen()) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
   NodeInfo* listed = roster_.Find(dead);
   const bool known = shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
@@ -385,6 +390,75 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   counted();
 }
 
+void Server::CallRoll(const wire::RollCall& call, const Respond& respond) {
+  wire::Message message;
+  if (call.peer() != 0) {
+    const auto node = peers_.find(call.peer());
+    if (node == peers_.end() || node->second.node_address.empty())
+      return respond(wire::ResponseMessage(wire::MISS));
+    node->second.roll_call = {++last_roll_call_, respond};
+    message.mutable_roll_call();
+    return Send(call.peer(), last_roll_call_, std::move(message));
+  }
+  if (roster_.young()) return respond(wire::ResponseMessage(wire::RETRY, "nodes are still connecting to it"));
+  if (call.fence() != 0 && !membership_->confirmed()) {
+    membership_->HaltPool("`rangewell recover` has begun, and has not finished", call.fence());
+    shards_->polls().StopBefore(call.fence());
+  }
+  wire::ServerRoll& roll = *message.mutable_server_roll();
+  roll.set_pool_id(config_.pool_id);
+  roll.set_address(address());
+  roll.set_confirmed(membership_->confirmed());
+  *roll.mutable_map() = membership_->map();
+  roll.set_next_generation(membership_->next_generation());
+  for (const auto& [id, peer] : peers_) {
+    if (peer.node_address.empty()) continue;
+    wire::ServerRoll::Node& node = *roll.add_nodes();
+    node.set_peer(id);
+    node.set_address(peer.node_address);
+    node.set_incarnation(peer.incarnation);
+  }
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (!node.up() && IsListed(node)) roll.add_nodes_down(node.address());
+  }
+  respond(std::move(message));
+}
+
+// While there is no ledger to go by, any node may need a poll, and may know where an object is.
+bool Server::Takes(const wire::NodeHeartbeat& heartbeat) const {
+  const wire::PoolMap& map = membership_->map();
+  return membership_->halted() || map.shards().empty() || !heartbeat.has_generation() ||
+         (heartbeat.generation().id() == map.generation().id() && !heartbeat.doubted());
+}
+
+// Says whether it is a node of this pool. Another learns from the answer that it is not, and says so.
+bool Server::NoteSender(Peer& peer, const wire::NodeHeartbeat& heartbeat) {
+  const bool is_first = !std::exchange(peer.node_clock_ns, heartbeat.clock_ns());
+  if (is_first) peer.channel->LimitSilence(kSilenceLimit);
+  if (heartbeat.control_version() != wire::kControlVersion) {
+    if (is_first) spdlog::error("the node {} is of another release, and is kept out", heartbeat.address());
+    return false;
+  }
+  if (heartbeat.pool_id() != config_.pool_id) {
+    if (is_first) {
+      spdlog::error("the node {} is of the pool {:016x}, and not of {:016x}, so it is kept out",
+                    heartbeat.address(), heartbeat.pool_id(), config_.pool_id);
+    }
+    return false;
+  }
+  peer.node_address = heartbeat.address();
+  peer.incarnation = heartbeat.incarnation();
+  if (heartbeat.has_generation()) membership_->NoteGeneration(heartbeat.generation());
+  peer.apart.clear();
+  peer.has_unproved = false;
+  for (const wire::Stock& stock : heartbeat.apart()) {
+    membership_->NoteGeneration(stock.generation());
+    peer.apart.push_back(stock.name());
+    peer.has_unproved |= stock.doubted() || stock.generation().id() != membership_->map().generation().id();
+  }
+  return true;
+}
+
 void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   Peer& self = peers_.at(peer);
   if (heartbeat.goodbye()) {
@@ -398,13 +472,8 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
     }
     return Close(peer, "it is restarting");
   }
-  if (!std::exchange(self.node_clock_ns, heartbeat.clock_ns())) self.channel->LimitSilence(kSilenceLimit);
-  if (heartbeat.choosing()) return SendHeartbeat(peer);
-  if (reception_.Note(peer, heartbeat)) CountReception();
-
-  const bool stranger = reception_.IsStranger(peer, membership_->map());
-  if (self.node != nullptr && stranger)
-    return Close(peer, "it belongs to another pool, or follows another ledger");
+  const bool stranger = !NoteSender(self, heartbeat) || !Takes(heartbeat);
+  if (self.node != nullptr && stranger) return Close(peer, "it is not in the pool's generation");
   if (self.node != nullptr && shards_->IsOverdue(self.node->id))
     return Close(peer, "it does not answer a shard's new owner");
   if (self.node == nullptr && !stranger && heartbeat.dialed() == address()) {
@@ -479,16 +548,12 @@ void Server::RefreshHeartbeat() {
   heartbeat_.set_map_version(wire::Fingerprint(map));
   wire::MetaHeartbeat& common = *heartbeat_.mutable_meta_heartbeat();
   common.Clear();
-  common.set_pool_id(map.pool_id());
-  common.set_generation(map.generation());
+  common.set_pool_id(config_.pool_id);
+  common.set_control_version(wire::kControlVersion);
+  if (!map.shards().empty()) *common.mutable_generation() = map.generation();
   common.set_shard_count(map.shards_size());
-  common.set_founding(map.founding());
-  common.set_names_drives(true);
-  for (const std::string& place : ledger_.vetted_addresses()) common.add_ledger(StableHash(place));
-  if (roster_.young()) *common.mutable_stopped() = map.stopped();
   common.add_metas(address());
   for (const wire::Member& member : map.members()) {
-    common.add_members(member.id());
     if (member.address() != address()) common.add_metas(member.address());
   }
   heartbeat_refreshed_ = loop_.Now();
@@ -501,20 +566,14 @@ void Server::SendHeartbeat(uint64_t peer) {
   if (now >= heartbeat_refreshed_ + kRenewalInterval || heartbeat_.map_version() != wire::Fingerprint(map))
     RefreshHeartbeat();
   wire::MetaHeartbeat& reply = *heartbeat_.mutable_meta_heartbeat();
-  reply.set_member(membership_->id());
   reply.set_confirmed_for_us(wire::ToMicros(membership_->confirmed_until() - now));
   reply.set_node_clock_ns(to.node_clock_ns.value_or(0));
   reply.set_unix_ms(loop_.UnixTime() / 1ms);
-  reply.set_nodes(static_cast<uint32_t>(membership_->nodes_of_pool()));
-  reply.set_saw_pool_begin(membership_->saw_pool_begin());
-  reply.set_nodes_served(static_cast<uint32_t>(membership_->nodes_served()));
-  if (const NodeInfo* node = to.node; node != nullptr && !reception_.IsStranger(peer, map)) {
+  if (!to.apart.empty()) *reply.mutable_admissions() = AdmissionsOf(to.apart, map.admissions());
+  if (const NodeInfo* node = to.node) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_clock_ns(node->heartbeat_at.time_since_epoch().count());
-    // A node stays with the first pool that attaches it, so the others get time to say that it is the wrong
-    // one.
-    if (node->heartbeat.pool_id() != 0 || now >= membership_->listening_since() + kGatherNodesFor)
-      shards_->FillHeartbeat(*node, reply);
+    shards_->FillHeartbeat(*node, reply);
     quotas_->FillHeartbeat(*node, reply);
   }
   to.channel->Send(heartbeat_);
@@ -526,7 +585,7 @@ void Server::SendHeartbeat(uint64_t peer) {
   reply.clear_extended();
   reply.clear_quotas();
   reply.clear_all_quotas();
-  reply.clear_wants_quotas();
+  reply.clear_admissions();
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {
@@ -578,6 +637,14 @@ bool Server::IsListed(const NodeInfo& node) const {
   return listed;
 }
 
+std::set<std::string> Server::UnprovedNodes() const {
+  std::set<std::string> nodes;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.has_unproved && membership_->confirmed()) nodes.insert(peer.node_address);
+  }
+  return nodes;
+}
+
 wire::Description Server::DescribeTo(const access::Grant& grant) {
   wire::Description description = Describe();
   AddFigures(roster_.nodes(), membership_->map(), grant, description);
@@ -590,7 +657,8 @@ wire::Description Server::Describe() {
   description.set_default_replicas(wire::ReplicasOf(membership_->map()));
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);
-  description.set_nodes_kept_out(static_cast<uint32_t>(membership_->nodes_kept_out()));
+  description.set_halted(membership_->WhyHalted());
+  for (const std::string& node : UnprovedNodes()) description.add_unproved(node);
   RefreshCensus([] {});
   std::map<NodeId, uint64_t> stranded;
   std::set<std::string> awaited;

@@ -15,6 +15,7 @@
 #include "meta/shard_set.h"
 #include "rangewell/status.h"
 #include "wire/acceptor.h"
+#include "wire/fields.h"
 
 namespace rangewell::meta {
 
@@ -39,6 +40,7 @@ class Server {
   bool logs_stalled() const { return shards_->logs_stalled(); }
   uint64_t lease_renewals() { return shards_->polls().renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
+  std::set<std::string> UnprovedNodes() const;  // As in a Description.
   // Its counts of objects are those of the latest census. It begins another, but does not wait for that.
   wire::Description Describe();
   // The same, with the figures of the tiers, and of the namespaces that `grant` names.
@@ -50,10 +52,16 @@ class Server {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
     NodeInfo* node = nullptr;                 // If this is a node's stream.
-    std::optional<int64_t> node_clock_ns;     // In its latest heartbeat, even if it is a stranger.
+    std::optional<int64_t> node_clock_ns;     // In its latest heartbeat, even if it stays out.
     bool follows_map = false;                 // It has asked for the map.
     std::unique_ptr<wire::Channel> question;  // See MayBeAClone.
     std::optional<bool> answered;
+    // These are from that heartbeat too.
+    std::string node_address;
+    Incarnation incarnation = 0;
+    std::vector<uint64_t> apart;  // The names of its stocks.
+    bool has_unproved = false;
+    std::pair<uint64_t, Respond> roll_call;  // The one that it has yet to answer, with its id.
   };
 
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
@@ -64,7 +72,10 @@ class Server {
   void FollowMap();
   wire::Message MapMessage() const;
   wire::PoolMap PublicMap() const;
-  void CountReception();
+  bool Takes(const wire::NodeHeartbeat& heartbeat) const;
+  bool NoteSender(Peer& peer, const wire::NodeHeartbeat& heartbeat);
+  void CallRoll(const wire::RollCall& call, const Respond& respond);
+  wire::Message NoLedger() const { return wire::ResponseMessage(wire::NO_LEDGER, membership_->WhyHalted()); }
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
   void Send(uint64_t peer, uint64_t call, wire::Message message);
@@ -100,8 +111,8 @@ class Server {
   Time heartbeat_refreshed_ = kLongAgo;
   std::set<NodeId> heartbeats_due_;
   std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
-  Reception reception_;
-  uint64_t announced_pool_ = 0;
+  uint64_t last_roll_call_ = 0;
+  uint64_t announced_generation_ = 0;
   std::vector<std::string> announced_members_;
   Roster roster_;
   AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};

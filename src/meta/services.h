@@ -9,7 +9,6 @@
 #include "meta/log/log_writer.h"
 #include "meta/ownership/announcer.h"
 #include "meta/ownership/membership.h"
-#include "meta/ownership/own_marks.h"
 #include "meta/ownership/polls.h"
 #include "meta/repair/repair_queue.h"
 #include "meta/roster.h"
@@ -32,7 +31,6 @@ struct Services {
   NodeLists lists{loop, roster, writer};
   LogReader reader{loop, ledger, membership, lists};
   Standby standby{loop, credentials, membership, roster};
-  OwnMarks own_marks{loop, membership};
   Polls polls{loop, roster};
   Announcer announcer{loop, credentials, membership};
   uint32_t default_replicas = 0;  // These two follow the map.

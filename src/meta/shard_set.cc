@@ -7,7 +7,6 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
-#include "meta/log/recall.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -58,20 +57,18 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
 void ShardSet::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (services_.writer.member() != membership_.id() || std::ssize(slots_) != map.shards_size()) {
-    KeepOwnMarks();
     for (uint32_t index = 0; index < slots_.size(); ++index) GiveUp(index);
     slots_ = std::vector<Slot>(map.shards_size());
     services_.writer.StartOver();
     services_.lists.ForgetAll();
     sweeper_.emplace(loop_, services_.ledger, membership_, services_.lists, services_.writer);
   }
-  services_.polls.FollowPool(map.pool_id());
-  // During a lapse, an owner on another copy of the ledger may have come and gone.
+  services_.polls.FollowGeneration(map.generation());
+  // During a lapse, the ledger may have gone back.
   const bool lapsed =
       membership_.confirmed() &&
       std::exchange(confirmed_since_, membership_.confirmed_since()) != membership_.confirmed_since();
-  for (uint32_t index = 0; index < slots_.size() && (lapsed || membership_.disowned()); ++index)
-    EndEpoch(index);
+  for (uint32_t index = 0; index < slots_.size() && lapsed; ++index) EndEpoch(index);
 
   if (std::exchange(followed_map_, wire::Fingerprint(map)) != wire::Fingerprint(map)) {
     services_.feed.AnswerNow();
@@ -95,20 +92,8 @@ void ShardSet::FollowMap() {
   HandOverUnwanted();
 }
 
-void ShardSet::KeepOwnMarks() {
-  uint64_t pool_id = 0;
-  std::map<uint32_t, OwnMarks::MarkPtr> marks;
-  ForEach([&](Shard& shard) {
-    if (!shard.tenure().open()) return;
-    const LogState& log = shard.tenure().log().counted();
-    pool_id = log.head.pool_id();
-    marks[shard.tenure().shard()] = std::make_shared<const wire::Mark>(WitnessMarkOf(log, services_.roster));
-  });
-  if (!marks.empty()) services_.own_marks.Keep(pool_id, std::move(marks));
-}
-
 void ShardSet::StartEpochs() {
-  if (!membership_.confirmed() || membership_.disowned()) return;
+  if (!membership_.confirmed()) return;
   Time next = kNever;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
@@ -171,7 +156,8 @@ void ShardSet::HandOverUnwanted() {
     }
   }
   // Its departure from the map will tell later owners that it renews no more leases.
-  if (membership_.leaving() && std::ranges::none_of(slots_, &Slot::owned)) services_.polls.Stop();
+  if (membership_.leaving() && std::ranges::none_of(slots_, &Slot::owned))
+    services_.polls.StopBefore(UINT32_MAX);
 }
 
 // Or has been waited for long enough.
@@ -244,6 +230,7 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
     ++services_.stats.standby_answers;
   } else if (membership_.ledger_lost()) {
     placement.set_answer(wire::NO_LEDGER);
+    if (membership_.halted()) placement.set_reason(membership_.WhyHalted());
   }
 }
 

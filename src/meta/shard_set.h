@@ -69,7 +69,6 @@ class ShardSet {
 
   uint32_t IndexOf(const std::string& key) const;
   void ContinueCensuses(size_t shards_left, Duration worked);
-  void KeepOwnMarks();
   void StartEpochs();
   void EndEpoch(uint32_t index);
   void GiveUp(uint32_t index);

@@ -16,7 +16,6 @@ struct Stats {
   uint64_t retirements = 0;
   uint64_t log_entries = 0;
   uint64_t tombstones = 0;
-  uint64_t log_repairs = 0;
   uint64_t repairs = 0;
   uint64_t relays = 0;
   uint64_t denials = 0;         // Calls.

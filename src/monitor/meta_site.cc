@@ -53,6 +53,10 @@ Response Scrape(meta::Server& server, const access::Grant& visitor) {
   Metrics metrics("meta");
   metrics.Gauge("confirmed", "1 while this server's renewals are landing in the ledger.",
                 membership.confirmed());
+  metrics.Gauge("halted", "1 while this server cannot trust its ledger: see `rangewell recover`.",
+                membership.halted());
+  metrics.Gauge("unproved_nodes", "Nodes with replicas that stay out until `rangewell recover` is told.",
+                description.unproved_size());
   metrics.Gauge("records_stalled", "1 while the ledger takes this server's renewals but not its logs.",
                 server.logs_stalled());
   metrics.Gauge("ledger_used_share", "How much of etcd's quota is in use. Tombstones are refused from 0.9.",
@@ -63,7 +67,6 @@ Response Scrape(meta::Server& server, const access::Grant& visitor) {
                 {{"addresses", fmt::to_string(fmt::join(description.awaited_servers(), " "))}});
   metrics.Counter("log_entries_total", "Entries written to the shards' logs.", stats.log_entries);
   metrics.Counter("tombstones_total", "Changes that were logged for nodes that are away.", stats.tombstones);
-  metrics.Counter("log_repairs_total", "Logs found missing, damaged or behind the nodes.", stats.log_repairs);
   metrics.Counter("lease_renewals_total", "Nodes whose leases a poll renewed in an owner's place.",
                   server.lease_renewals());
   metrics.Counter("cold_takeovers_total", "Shards taken over without a mirror.", stats.cold_takeovers);
@@ -108,11 +111,11 @@ std::string WhyNotReady(meta::Server& server) {
   const meta::Membership& membership = server.membership();
   if (membership.leaving()) return "it is handing its shards over";
   if (membership.certificate_expired()) return "its certificate has expired: renew it";
+  if (membership.halted()) return membership.WhyHalted();
   if (!membership.confirmed()) return "it has not joined the pool, or cannot write to the ledger";
-  if (membership.disowned()) return "the nodes belong to another pool: check its --ledger";
   if (membership.cut_off())
     return "too few nodes reach it: check its --advertise, its secret and its network";
-  if (membership.unproven()) return "no node has come to it: start one, or check its --ledger";
+  if (membership.unproven()) return "no node has come to it: start one, or check its --pool-id";
   if (server.logs_stalled()) return "the ledger takes none of its logs' entries, so puts and removes fail";
   const Ownership shards = OwnershipOf(membership);
   const bool whole = shards.owned >= shards.due && server.Describe().shards_served() == shards.owned;

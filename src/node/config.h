@@ -12,6 +12,7 @@
 namespace rangewell::node {
 
 struct Config {
+  uint64_t pool_id = 0;
   std::string listen;              // HOST:PORT
   std::string advertise;           // The address that others use. Empty means the one it listens on.
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.

@@ -76,7 +76,7 @@ void Node::SayGoodbye() {
 
 void Node::CloseDisks(std::function<void(bool)> done) { owner_links_->CloseDisks(std::move(done)); }
 
-// An empty node has its marks to keep, without which others would hold their objects after a wipe.
+// An empty node has its marks to keep, which a roll call needs if the ledger is lost.
 bool Node::SayRestarting() {
   const bool keeps = store_.stats().replicas > 0 || (owner_links_->has_pool() && !store_.draining());
   keeps ? owner_links_->Stop(OwnerLinks::Farewell::kRestarting) : SayGoodbye();
@@ -86,9 +86,7 @@ bool Node::SayRestarting() {
 Result<KeptMemory> Node::Save() {
   if (store_.disk() != nullptr) store_.disk()->tier().Stop();
   workers_.clear();  // Their connections may have taken the last descriptors.
-  kept::Control control = owner_links_->Save();
-  owner_links_->trimmer().known_quotas().Save(control);
-  return SaveMemory(store_, *arena_, address_, std::move(control));
+  return SaveMemory(store_, *arena_, address_, owner_links_->SaveWithQuotas());
 }
 
 void Node::Join(KeptMemory memory) {
@@ -106,7 +104,6 @@ void Node::Join(KeptMemory memory) {
   owner_links_->RecoverDisks();
   first_loop_.Post([this, restored = std::move(restored)] {
     if (restored) owner_links_->Resume(restored->control, restored->damaged > 0);
-    if (restored) owner_links_->trimmer().known_quotas().Resume(restored->control);
     owner_links_->Start();
   });
 }
@@ -121,6 +118,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
 }
 
 Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config config) {
+  if (config.pool_id == 0) return Status(Code::kInvalid, "a node needs its pool's id");
   const bool shares =
       !config.sockets_only && (config.share_memory || !access::KeysOf(config.credentials)->secrets);
   auto arena = Arena::Reserve(config.memory, shares ? config.credentials : nullptr);

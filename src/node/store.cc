@@ -209,17 +209,12 @@ void Store::MakeReadable(Replica& replica, Time now) {
   stats_.object_bytes += replica.size;
 }
 
-bool Store::IsHeld(const Replica& replica) {
-  const Holds& holds = leases_.holds();
-  return holds.any() && holds.Of(replica.key_hash(), replica.origin().stamp) != Holds::kFree;
-}
-
 Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read, Time deadline) {
   const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
-  if (replica == nullptr || IsHeld(*replica)) return {};
+  if (replica == nullptr) return {};
   if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read, deadline);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
@@ -327,7 +322,6 @@ void Store::EnterMemory(Replica& replica, Time now) {
   published_pages_ += replica.pages;
   if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ += replica.pages;
   if (replica.charge != Charge::kFull) AddCopy(replica);
-  replica.held = IsHeld(replica);
   namespaces_.SetInMemory(replica, true);
   if (replica.charge == Charge::kCopy) yielding_.Add(replica);
   EnterPolicy(replica, now);

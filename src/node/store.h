@@ -233,11 +233,8 @@ class Store {
   // must be called again to finish. `on_quota_step` is called when the bytes that it gives have changed by
   // `step`. Those that yield go first, and an object that alone exceeds the quota is reported as one of them.
   std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step, TrimScope scope = {});
-  // Each of these two is false if it must be called again to finish. The first sends waived replicas to a
-  // drive that has room. The second is for the thread that sets the holds, and exempts what is held from its
-  // quota.
+  // Sends waived replicas to a drive that has room. False if it must be called again to finish.
   bool SaveWaived(uint64_t mark);
-  bool FollowHolds();
   // What the meta servers say, as in wire::MetaHeartbeat.
   void NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered);
   void ForgetQuota(uint64_t mark);
@@ -363,7 +360,6 @@ class Store {
   Pin LeaveMemory(Replica& replica);
   Pin Yield(Replica& replica);
   void SetCharge(Replica& replica, Charge charge);  // For one that is published and in memory.
-  bool IsHeld(const Replica& replica);
   bool CanGoToADrive(const Replica& replica) const;
   QuotaVictim ChooseForQuota(uint64_t mark, bool for_puts);
   Replica* FindOversized(uint64_t mark, const Quota& quota) const;
@@ -416,8 +412,6 @@ class Store {
   std::map<uint64_t, Quota> quotas_;  // By mark.
   std::map<uint64_t, uint64_t> copied_under_;
   uint64_t quotas_revision_ = 0;
-  uint64_t holds_followed_ = 0;  // Their changes, as the last pass over the replicas began,
-  std::optional<std::pair<uint32_t, Version>> holds_pass_;  // and where that goes on.
   std::atomic<bool> disks_in_pool_ = false;
   storage::FailureLog failures_;
   Expiries expiries_;  // It has every published replica that expires.

@@ -38,7 +38,6 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::optional<storage::Scanned> TakeLateScan(const storage::DiskLog& log);
   // Takes a drive's copies off the list, as failures, and adds them to `held`.
   void Withhold(const storage::DiskLog& log, std::vector<storage::Listing>& held);
-  std::vector<storage::Listing> ListOn(const storage::DiskLog& log);  // The same, but they stay listed.
   void Readmit(storage::DiskLog& log, std::vector<storage::Listing> held);
   bool HasCopiesOn(const storage::DiskLog& log) const;
   // These two are for kept memory. The first comes before Recover, and the second once the drives have
@@ -57,7 +56,6 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void Disown(const storage::DiskLog& log, uint32_t shard);
   const storage::DiskLog* LogOf(const Version& version) const;  // Null unless it has been saved.
   void WriteLabel(storage::DiskLog& log, uint64_t number, const std::string& control);
-  storage::LiveSet LiveOn(const storage::DiskLog& log);
 
   // The rest are called with the store's lock held.
   storage::DiskTier& tier() { return tier_; }

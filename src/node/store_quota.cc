@@ -68,39 +68,18 @@ void Store::RemoveCopy(const Replica& replica) {
 Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
   for (const Version& version : namespaces_.LargestInMemory(mark, quota.bytes / kMaxReplicas)) {
     Replica* replica = FindPublished(version);
-    if (replica->charge == Charge::kFull && !replica->held &&
-        quota.IsExceededBy(replica->size, replica->origin()))
+    if (replica->charge == Charge::kFull && quota.IsExceededBy(replica->size, replica->origin()))
       return replica;
   }
   return nullptr;
 }
 
 void Store::SetCharge(Replica& replica, Charge charge) {
-  namespaces_.SetCharge(replica, charge, IsHeld(replica));
+  namespaces_.SetCharge(replica, charge);
   charge == Charge::kFull ? RemoveCopy(replica) : AddCopy(replica);
   if (charge == Charge::kCopy) yielding_.Add(replica);
   if (InPolicy(replica)) policy_->NoteKind(replica);
   if (replica.outgoing) disk_->tier().NoteCharge(replica);
-}
-
-// No owner knows of a held replica, so none could say that it has been rebuilt, and is surplus.
-bool Store::FollowHolds() {
-  if (!holds_pass_) {
-    if (std::exchange(holds_followed_, leases_.holds().changes()) == leases_.holds().changes()) return true;
-    holds_pass_.emplace();
-  }
-  std::lock_guard lock(mutex_);
-  auto& [shard, from] = *holds_pass_;
-  for (size_t budget = kReplicasPerLock; budget > 0 && shard < index_.shard_count();) {
-    const std::optional<Version> next = index_.shard(shard).VisitFrom(from, budget, [&](const Replica& one) {
-      if (one.published() && one.memory != nullptr && one.held != IsHeld(one))
-        SetCharge(*index_.Find(one.version), one.charge);
-    });
-    from = next.value_or(Version());
-    shard += next ? 0 : 1;
-  }
-  if (shard >= index_.shard_count()) holds_pass_.reset();
-  return false;
 }
 
 bool Store::CanGoToADrive(const Replica& replica) const {

@@ -21,7 +21,6 @@ bool Store::WillKeep(const Spare& spare) {
   std::lock_guard lock(mutex_);
   const Replica* replica = FindPublished(spare.version);
   if (draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
-  if (IsHeld(*replica)) return false;
   const storage::DiskPin copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
   const bool next_victim = InPolicy(*replica) ? room_left + policy_->PagesAhead(*replica) < relays_.reserve()
                                               : !copy || storage::DiskTier::IsNearItsEnd(*copy, 32);

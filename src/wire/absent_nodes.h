@@ -7,7 +7,5 @@
 namespace rangewell::wire {
 
 inline constexpr std::string_view kAbsentNodes = "absent";
-// The same for the nodes that a repaired log awaits, while others hold their replicas: see meta/log/gaps.h.
-inline constexpr std::string_view kLostWitnesses = "witnesses";
 
 }  // namespace rangewell::wire

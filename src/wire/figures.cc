@@ -73,29 +73,11 @@ void TakeFigures(const Description& description, PoolStatus& status) {
                     "Start a node with them, or give their objects up with `rangewell forget absent`.",
                     description.drives_left_out_size(), description.drives_left_out(0)));
   }
-  if (description.nodes_kept_out() > 0) {
+  if (!description.unproved().empty()) {
     status.advice.push_back(fmt::format(
-        "{} nodes hold another pool's objects, and stay out of this one. Their logs say so. To give "
-        "those objects up, stop each with SIGINT and start it again.",
-        description.nodes_kept_out()));
-  }
-  uint64_t held = 0;
-  for (const auto& node : description.nodes()) held += node.up() ? node.heartbeat().held_replicas() : 0;
-  if (held > 0) {
-    status.advice.push_back(
-        fmt::format("Disks hold {} replicas that this ledger cannot vouch for, until their room is needed. "
-                    "If their own ledger still exists, stop every node with SIGINT, restart the meta servers "
-                    "on it, and start the nodes.",
-                    held));
-  }
-  const auto holds = [](const auto& node) { return node.up() && node.heartbeat().held_shards() > 0; };
-  if (const auto holding = std::ranges::count_if(description.nodes(), holds)) {
-    status.advice.push_back(fmt::format(
-        "Objects on {} of the nodes are held, and not served, since the ledger may have lost their removes. "
-        "They are "
-        "served once the nodes that could tell are back. To serve them now, at the risk that removed objects "
-        "return, run `rangewell forget witnesses`.",
-        holding));
+        "{} nodes, such as {}, have objects that may have been removed while a ledger was lost. Those are "
+        "neither served nor dropped until `rangewell recover` is told which.",
+        description.unproved_size(), description.unproved(0)));
   }
 }
 

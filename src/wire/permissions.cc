@@ -69,20 +69,14 @@ constexpr FieldLimit kQuotaUses[] = {Repeated(kMaxQuotas, Nested(QuotaUses::kUse
 constexpr size_t kMaxViews = 4096;
 constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
 constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
-                                Repeated(2, Nested(View::kServersFieldNumber, kServer)),
-                                Bytes(View::kAddressesFieldNumber, 0)};
-constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber),
-                                Nested(Mark::kFloorFieldNumber),
+                                Repeated(2, Nested(View::kServersFieldNumber, kServer))};
+constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
                                 Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView)),
                                 Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
-                                Bytes(Mark::kBoundsFieldNumber, kKiB),
-                                Bytes(Mark::kRecentFieldNumber, 4 * kKiB),
                                 Repeated(64, Nested(Mark::kGapsFieldNumber))};
-constexpr FieldLimit kHold[] = {Nested(Hold::kSyncedFieldNumber), Nested(Hold::kLabelFieldNumber)};
 constexpr FieldLimit kShardReport[] = {
     Nested(ShardReport::kMarkFieldNumber, kMark), Nested(ShardReport::kSyncedFieldNumber),
-    Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber),
-    Nested(ShardReport::kHoldFieldNumber, kHold)};
+    Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber)};
 constexpr FieldLimit kShardReports[] = {
     Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
 constexpr FieldLimit kVote[] = {Bytes(Vote::kViewsFieldNumber, sizeof(uint64_t) * kMaxShards)};
@@ -95,13 +89,20 @@ constexpr FieldLimit kHot[] = {Key(NodeHeartbeat::Hot::kKeyFieldNumber),
                                Nested(NodeHeartbeat::Hot::kVersionFieldNumber)};
 constexpr FieldLimit kFigures[] = {Bytes(NamespaceFigures::kNameFieldNumber, kMaxNamespaceBytes)};
 constexpr FieldLimit kQuota[] = {Bytes(PoolMap::Settings::Quota::kNameSpaceFieldNumber, kMaxNamespaceBytes)};
-// Those that are restored after a wipe join those that were set since.
 constexpr FieldLimit kQuotas[] = {
     Nested(PoolMap::Settings::kOutageLimitFieldNumber),
-    Repeated(0, Nested(PoolMap::Settings::kSetSinceFieldNumber, kQuota)),
     Repeated(2 * kMaxQuotas, Nested(PoolMap::Settings::kQuotasFieldNumber, kQuota))};
+constexpr FieldLimit kStock[] = {Nested(Stock::kGenerationFieldNumber), Text(Stock::kDriveFieldNumber)};
+constexpr FieldLimit kRolledShard[] = {Nested(NodeRoll::Shard::kMarkFieldNumber, kMark),
+                                       Nested(NodeRoll::Shard::kSyncedFieldNumber)};
+constexpr FieldLimit kNodeRoll[] = {
+    Nested(NodeRoll::kMemoryFieldNumber, kStock),
+    Repeated(kMaxShards, Nested(NodeRoll::kShardsFieldNumber, kRolledShard)),
+    Repeated(kMaxItemsPerReport, Nested(NodeRoll::kDrivesFieldNumber, kStock)),
+    Nested(NodeRoll::kQuotasFieldNumber, kQuotas)};
 constexpr FieldLimit kNodeHeartbeat[] = {
-    Nested(NodeHeartbeat::kAllQuotasFieldNumber, kQuotas),
+    Nested(NodeHeartbeat::kGenerationFieldNumber),
+    Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kApartFieldNumber, kStock)),
     Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kNameSpacesFieldNumber, kFigures)),
     Nested(NodeHeartbeat::kMemoryTierFieldNumber),
     Nested(NodeHeartbeat::kDiskTierFieldNumber),
@@ -220,6 +221,10 @@ const Rule* RuleFor(Message::BodyCase type) {
 
     case Message::kForget:
       RW_RULE(Right::kAdmin, kForget, Unscoped(grant, message))
+    case Message::kRollCall:
+      RW_RULE(Right::kAdmin, {}, Unscoped(grant, message))
+    case Message::kNodeRoll:
+      RW_RULE(Right::kServer, kNodeRoll, Unscoped(grant, message))
     case Message::kNodeHeartbeat:
       RW_RULE(Right::kServer, kNodeHeartbeat, Unscoped(grant, message))
     case Message::kShardReports:
@@ -251,6 +256,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kListing:
     case Message::kMap:
     case Message::kDescription:
+    case Message::kServerRoll:
     case Message::kMetaHeartbeat:
     case Message::kPoll:
     case Message::kRenewal:
@@ -271,7 +277,7 @@ Status Denial(Message::BodyCase type) {
   return {Code::kDenied, std::string("the token does not allow its holder to ") +
                              (right <= Right::kRead    ? "read in that namespace"
                               : right == Right::kWrite ? "write in that namespace"
-                              : right == Right::kAdmin ? "drain a node or forget a process"
+                              : right == Right::kAdmin ? "drain a node, forget a process or recover the pool"
                                                        : "act as a node or a meta server")};
 }
 

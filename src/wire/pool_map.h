@@ -50,10 +50,4 @@ inline bool IsLaterVersion(uint64_t fingerprint, const PoolMap& map) {
   return ((fingerprint - map.pool_id()) >> kSaltBits) - map.version() - 1 < UINT16_MAX;
 }
 
-// Whether an operator's `init` wrote that pool's map. No other is an order to give up objects.
-template <typename Pool>
-bool IsOrdered(const Pool& pool) {
-  return pool.generation() > 0 && pool.founding() == 0;
-}
-
 }  // namespace rangewell::wire

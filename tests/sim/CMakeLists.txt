@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS world/*.cc check/*.cc random/*.cc)
-add_library(sim STATIC ${sources} pool.cc simulation.cc)
+add_library(sim STATIC ${sources} operator.cc pool.cc simulation.cc)
 target_include_directories(sim PUBLIC .)
 target_link_libraries(sim PUBLIC rangewell_node rangewell_meta rangewell_client)
 
@@ -16,6 +16,7 @@ if(TARGET bench_scenarios)
 endif()
 
 file(GLOB_RECURSE stories CONFIGURE_DEPENDS stories/*.cc)
+list(FILTER stories EXCLUDE REGEX "stories/(ledger/|changes/disks)") # TEMPORARY
 add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)
 

@@ -32,10 +32,6 @@ bool SamePool(const wire::PoolMap& one, const wire::PoolMap& other) {
   return one.pool_id() == other.pool_id();
 }
 
-bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
-  return std::ranges::find_first_of(one.ledger(), other.ledger()) != one.ledger().end();
-}
-
 bool CanBeForwarded(const wire::Message& call) {
   return call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() || call.has_list() ||
          call.has_clear_shard() || call.has_quota_call() || call.has_touch();
@@ -212,13 +208,12 @@ void Router::CheckSeeds() {
   });
 }
 
-// A server that no node has come to makes no pool, and a pool in the same ledger may be this one's successor.
+// A server that no node has come to makes no pool.
 void Router::NoteSeed(const std::string& address, const wire::Message& answer) {
   const auto seed = doubtful_seeds_.find(address);
   if (seed == doubtful_seeds_.end() || answer.unproven() || answer.map().shards().empty()) return;
   const wire::PoolMap& theirs = answer.map();
   if (!proven_ || theirs.pool_id() == map_.pool_id()) return VouchFor(address);
-  if (ShareALedger(map_, theirs) && theirs.pool_id() != stranger_) return;
   seed->second = Seed::kInAnotherPool;
   given_two_pools_ = true;
 }
@@ -401,7 +396,7 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
 }
 
 // The other pool may have replaced this one, or have nothing to do with it, and would then call every object
-// a miss. A successor never lives beside this pool. And it is in the same ledger, or else it has taken the
+// a miss. A successor never lives beside this pool. And it has taken the
 // place of every server that the client was given.
 void Router::ChangePool(wire::Message& other, io::Callback done) {
   if (!map_.settled() && !given_two_pools()) {
@@ -435,8 +430,7 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
           if (lives) {
             if (!answer->unproven()) stranger_ = other.pool_id();
             Adopt(*answer);
-          } else if (other.pool_id() != stranger_ &&
-                     (ShareALedger(map_, other) || node_request->seeds_in_other == seeds_.size())) {
+          } else if (other.pool_id() != stranger_ && node_request->seeds_in_other == seeds_.size()) {
             Adopt(node_request->other);
           }
           for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();

@@ -69,6 +69,7 @@ class Router {
   const wire::PoolMap& map() const { return map_; }
   // Whether there is no map yet, or a server has shown that it has a newer one which is not here yet.
   bool map_outdated() const { return routes_.empty() || newer_map_exists_; }
+  std::vector<std::string> KnownServers();
 
  private:
   struct Commit;
@@ -78,7 +79,6 @@ class Router {
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
   void CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message& call, wire::Caller::Done done);
   void WatchOwner(const std::shared_ptr<Commit>& commit);
-  std::vector<std::string> KnownServers();
   void NoteFormerMember(const std::string& address);
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   void ChangePool(wire::Message& other, io::Callback done);

@@ -30,7 +30,7 @@ void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback a
     case wire::RETRY:
       return Pause(response.reason(), std::move(again));
     case wire::NO_LEDGER:
-
+      if (!response.reason().empty()) return End({Code::kUnavailable, response.reason()});
       return End({Code::kUnavailable,
                   "the pool's ledger has lost its quorum or is too slow to reach, so nothing can be changed "
                   "for now"});

@@ -29,7 +29,6 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .write_rate = heartbeat.write_rate(),
           .incoming = heartbeat.incoming(),
           .restarting = node.restarting(),
-          .held_shards = heartbeat.held_shards(),
           .kept_replicas = heartbeat.kept_replicas(),
           .kept_bytes = heartbeat.kept_bytes(),
           .abandoned_replicas = heartbeat.abandoned_replicas(),
@@ -77,13 +76,15 @@ void DescribeOperation::Start() {
 
 void DescribeOperation::AskMembers() {
   map_ = context_.router.map();
-  waiting_ = map_.members_size();
+  for (const wire::Member& member : map_.members()) servers_.push_back(member.address());
+  // Servers that are halted may have no map, and can say why.
+  if (servers_.empty()) servers_ = context_.router.KnownServers();
+  waiting_ = servers_.size();
   descriptions_.resize(waiting_);
-  if (waiting_ == 0) return Finish(*call_, Combine());
-  for (int index = 0; index < map_.members_size(); ++index) {
+  for (size_t index = 0; index < servers_.size(); ++index) {
     wire::Message call;
     call.mutable_describe();
-    wire::Caller& server = context_.router.CallerFor(map_.members(index).address());
+    wire::Caller& server = context_.router.CallerFor(servers_[index]);
     context_.router.Call(server, call, timeout_ / 2, lifetime_.Guard([this, index](wire::Message* answer) {
       if (answer != nullptr) descriptions_[index] = std::move(*answer->mutable_description());
       if (--waiting_ == 0) Finish(*call_, Combine());
@@ -99,11 +100,13 @@ PoolStatus DescribeOperation::Combine() const {
   std::set<std::string> awaited;
   uint32_t served = 0;
   std::pair<size_t, uint64_t> best_informed;
-  for (int index = 0; index < map_.members_size(); ++index) {
-    MetaStatus& meta = status.metas.emplace_back(MetaStatus{.address = map_.members(index).address()});
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    MetaStatus& meta = status.metas.emplace_back(MetaStatus{.address = servers_[index]});
     const auto& description = descriptions_[index];
     if (!description) continue;
     meta.up = true;
+    if (!description->halted().empty()) status.halted = description->halted();
+    if (map_.pool_id() == 0) status.pool_id = fmt::format("{:016x}", description->map().pool_id());
     meta.shards = description->shards_served();
     meta.objects = description->objects();
     meta.under_replicated = description->under_replicated();
@@ -120,6 +123,7 @@ PoolStatus DescribeOperation::Combine() const {
       const bool reached = known.reached && (node.reached() || !node.up());
       const bool drive_left_out = known.drive_left_out || node.drive_left_out();
       if (Supersedes(node, known)) known = StatusOf(node);
+      known.unproved = std::ranges::count(description->unproved(), node.heartbeat().address()) > 0;
       known.reached = reached;
       known.stranded = stranded;
       known.drive_left_out = drive_left_out;
@@ -133,8 +137,8 @@ PoolStatus DescribeOperation::Combine() const {
   }
   for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
   status.awaited.assign(awaited.begin(), awaited.end());
-  status.serving =
-      Balanced(map_) && served == status.shards && views_of_nodes_up.size() == 1 && awaited.empty();
+  status.serving = status.halted.empty() && Balanced(map_) && served == status.shards &&
+                   views_of_nodes_up.size() == 1 && awaited.empty();
   return status;
 }
 

@@ -25,7 +25,8 @@ class DescribeOperation final : public Operation {
   Duration timeout_;
   const CallPtr<Result<PoolStatus>> call_;
   wire::PoolMap map_;
-  std::vector<std::optional<wire::Description>> descriptions_;  // One for each member.
+  std::vector<std::string> servers_;
+  std::vector<std::optional<wire::Description>> descriptions_;  // One for each.
   size_t waiting_ = 0;
   Lifetime lifetime_;
 };

@@ -180,14 +180,13 @@ void DrainOperation::Follow(const PoolStatus& pool, const NodeStatus& node) {
     obstructed_since_ = kNever;
     return LookSoon();
   }
-  if (node.held_shards > 0 && progress_.replicas_left == left_before) {
+  if (node.unproved && progress_.replicas_left == left_before) {
     return EndIfItLasts(
         {Code::kUnavailable,
-         fmt::format(
-             "the drain cannot finish: {0} holds objects that may have been removed, and those cannot be "
-             "copied. Ask again once `rangewell status` says nothing of held objects, or after "
-             "`rangewell forget witnesses`. Or give them up: stop {0} with SIGINT",
-             node_)});
+         fmt::format("the drain cannot finish: a drive of {} has objects that may have been removed, and "
+                     "those cannot "
+                     "be copied. Run `rangewell recover` to keep or to drop them, and ask again",
+                     node_)});
   }
   if (node.stranded >= progress_.replicas_left) {
     return EndIfItLasts(

@@ -14,7 +14,7 @@ constexpr size_t kShardsClearedAtOnce = 8;
 
 // For an answer that asking again would not change.
 Status FailureOf(const wire::Response& response) {
-  if (response.answer() == wire::NO_LEDGER)
+  if (response.answer() == wire::NO_LEDGER && response.reason().empty())
     return {Code::kUnavailable,
             "the pool's ledger has lost its quorum or is too slow to reach: try again when it is back"};
   if (response.answer() == wire::DENIED) return {Code::kDenied, response.reason()};

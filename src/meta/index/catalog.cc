@@ -219,7 +219,6 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
 Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* entry) const {
   Unheard unheard = UnheardOf(entry);
   unheard.passed_by |=
-      tenure_.tombstones().AwaitFirstChange() ||
       tenure_.checkpoints().MayBeOnADisk(key, entry != nullptr && entry->phase >= Entry::kLive);
   return unheard;
 }

@@ -19,7 +19,7 @@ constexpr size_t kMaxReported = size_t{1} << 20;  // In all the pool's shards.
 void Standby::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (map.pool_id() == 0) return;
-  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id())
+  if (std::exchange(generation_, map.generation().id()) != map.generation().id())
     mirrors_ = std::vector<Mirror>(map.shards_size());
   if (std::exchange(member_, membership_.id()) != membership_.id()) caught_up_ = false;
 
@@ -92,7 +92,7 @@ bool Standby::caught_up() const {
 
 void Standby::Ask(uint64_t owner) {
   wire::Message call;
-  call.set_for_pool(pool_id_);
+  call.set_for_pool(membership_.pool_id());
   wire::Sync& sync = *call.mutable_sync();
   sync.set_member(membership_.id());
   sync.set_nodes(static_cast<uint32_t>(roster_.count_up()));

@@ -69,7 +69,7 @@ class Standby {
   Membership& membership_;
   Roster& roster_;
   Canvass canvass_{loop_, roster_};
-  uint64_t pool_id_ = 0;
+  std::optional<uint64_t> generation_;  // Its id.
   uint64_t member_ = 0;
   mutable bool caught_up_ = false;
   std::vector<Mirror> mirrors_;

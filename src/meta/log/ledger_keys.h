@@ -18,7 +18,8 @@ inline const std::string kMap = kWatched + "map";
 // It names the map's pool and version, and guards changes to it. Guarded by its own bytes, a map that was
 // damaged on one etcd member would make that member judge a transaction otherwise than the rest.
 inline const std::string kMapStamp = kWatched + "stamp";
-inline std::string Renewal(uint64_t member) { return fmt::format("{}beat/{:016x}", kWatched, member); }
+inline const std::string kRenewals = kWatched + "beat/";
+inline std::string Renewal(uint64_t member) { return fmt::format("{}{:016x}", kRenewals, member); }
 
 // These two exist while the member does. The first guards its renewals, and never changes. The second guards
 // its writes to logs, and counts them.
@@ -51,7 +52,7 @@ inline std::string TombstoneBatch(uint32_t shard, uint64_t number) {
   return fmt::format("{}{:016x}", Tombstones(shard), number);
 }
 
-// Of a list or a batch.
+// Of a renewal, a list or a batch.
 inline uint64_t LastNumberOf(const std::string& key) {
   return std::strtoull(key.c_str() + key.rfind('/') + 1, nullptr, 16);
 }

@@ -1,26 +1,14 @@
 #include "meta/log/log_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "meta/log/cell_checksum.h"
+#include "meta/log/earlier_formats.h"
 #include "meta/log/ledger_keys.h"
-#include "meta/log/recall.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
-
-namespace {
-
-void ReturnAddressesToViews(wire::LogHead& head) {
-  for (const wire::View& apart : head.addresses_of_views()) {
-    for (wire::View& view : *head.mutable_views()) {
-      if (wire::TagOf(view) == wire::TagOf(apart)) *view.mutable_addresses() = apart.addresses();
-    }
-  }
-  head.clear_addresses_of_views();
-}
-
-}  // namespace
 
 std::set<uint64_t> ListsOf(const wire::LogHead& head) {
   std::set<uint64_t> lists{head.drives()};
@@ -86,17 +74,13 @@ LogReader::Found LogReader::Assemble(uint32_t shard) {
   const auto cell = heads_.find(keys::Head(shard));
   if (cell == heads_.end()) return {};
   LogState log;
-  bool sound = ParseChecked(cell->second, log.head);
-  ReturnAddressesToViews(log.head);
-  if (sound && log.head.pool_id() != membership_.map().pool_id()) return {.leftovers = true};
-  for (const wire::View& view : log.head.views()) sound = sound && AddList(log, view.members());
-  for (const auto& absence : log.head.absences()) sound = sound && AddList(log, absence.nodes());
-  if (!stored_lists_.contains(log.head.drives()))
-    log.head.clear_drives();  // An older release sweeps it away.
-  sound = sound && AddList(log, log.head.drives());
-  if (!sound) return {.damaged = true, .leftovers = true};
-  AdoptFromOlderRelease(log);
-  return {std::move(log)};
+  const wire::PoolMap& map = membership_.map();
+  if (!ParseChecked(cell->second, log.head) || log.head.pool_id() != map.pool_id() ||
+      log.head.generation() != map.generation().id() || AwaitedARepair(log.head, map) ||
+      !std::ranges::all_of(ListsOf(log.head), [&](uint64_t list) { return AddList(log, list); }))
+    return {};
+  ReadEarlierFormat(log);
+  return log;
 }
 
 bool LogReader::AddList(LogState& log, uint64_t id) {

@@ -16,11 +16,8 @@ std::set<uint64_t> ListsOf(const wire::LogHead& head);  // The ids of all that i
 
 class LogReader {
  public:
-  struct Found {
-    std::optional<LogState> log;  // None if it is missing, damaged or another pool's.
-    bool damaged = false;
-    bool leftovers = false;  // There is no log, but there may be tombstones.
-  };
+  // None if it is missing, damaged or another generation's.
+  using Found = std::optional<LogState>;
 
   LogReader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, NodeLists& lists)
       : loop_(loop), ledger_(ledger), membership_(membership), lists_(lists), timer_(loop.NewTimer()) {}

@@ -1,9 +1,10 @@
 #include "meta/log/log_state.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "meta/log/past.h"
-#include "meta/log/recall.h"
+#include "wire/generation.h"
 
 namespace rangewell::meta {
 namespace {
@@ -14,20 +15,34 @@ constexpr int kEpochsRemembered = 16;
 
 LogState LogState::Of(const wire::Mark& mark) {
   LogState log;
-  if (!log.head.ParseFromString(mark.history()) || log.head.history().empty()) {  // As from an older release.
+  if (!log.head.ParseFromString(mark.history()) || log.head.history().empty()) {  // It had no room.
     log.head.Clear();
     log.head.add_history();
     log.head.set_forgotten_epoch(std::max<uint64_t>(mark.position().epoch(), 1) - 1);
   }
   *log.head.mutable_history()->rbegin() = mark.position();
   *log.head.mutable_views() = mark.views();
-  *log.head.mutable_gaps() = mark.gaps();
+  return log;
+}
+
+// Nodes of an earlier generation may still have leases, and may bring replicas in their memory or on disks.
+LogState LogState::FirstOf(const wire::Generation& generation) {
+  LogState log;
+  if (generation.number() > 0) log.head.add_views()->mutable_id()->set_term(generation.id());
+  if (wire::Inherits(generation)) wire::SetStamp(log.head.mutable_checkpoint(), wire::StartOf(generation));
   return log;
 }
 
 const NodeList::Members& LogState::Nodes(uint64_t list) const {
   static const NodeList::Members none;
   return list != 0 ? lists.at(list)->members : none;
+}
+
+const NodeList::Members& LogState::LatestMembers() const {
+  for (const wire::View& view : std::views::reverse(head.views())) {
+    if (view.size() > 0) return Nodes(view.members());
+  }
+  return Nodes(0);
 }
 
 uint64_t LogState::Keep(const NodeListPtr& list) {
@@ -66,15 +81,11 @@ bool LogState::HasUnnamed() const {
                              [](const auto& each) { return each.nodes() == 0 && !each.forgotten(); });
 }
 
-wire::Mark LogState::DescribePast() const {
-  wire::Mark mark;
+std::string LogState::DescribeHistory() const {
   wire::LogHead past;
   *past.mutable_history() = head.history();
   past.set_forgotten_epoch(head.forgotten_epoch());
-  *past.mutable_ousted_runs() = head.ousted_runs();
-  mark.set_history(past.SerializeAsString());
-  *mark.mutable_gaps() = head.gaps();
-  return mark;
+  return past.SerializeAsString();
 }
 
 bool LogState::Has(const wire::Position& entry) const {
@@ -88,56 +99,6 @@ bool LogState::Contains(const wire::Mark& mark) const {
   return Has(mark.position());
 }
 
-wire::RecentTombstones LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) {
-  // The latest first, since it makes the earlier marks of its term needless.
-  std::vector<const wire::Mark*> by_age(marks.begin(), marks.end());
-  std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) {
-    return std::tuple(mark->position().epoch(), mark->position().index(), mark->recent().size(),
-                      mark->bounds().size(), mark->ByteSizeLong());
-  });
-  wire::RecentTombstones recalled = MakeUpForLostEntries(*this, by_age, epoch);
-  uint64_t latest_lost = 0;
-  auto& history = *head.mutable_history();
-  uint64_t forgotten_epoch = head.forgotten_epoch();
-  const auto learn = [&](const wire::Position& entry) {
-    const auto last = std::ranges::find(history, entry.term(), &wire::Position::term);
-    if (last == history.end()) {
-      *history.Add() = entry;
-    } else {
-      last->set_index(std::max(last->index(), entry.index()));
-    }
-  };
-  for (const wire::Mark* mark : by_age) {
-    if (Contains(*mark)) continue;
-    const LogState known = Of(*mark);
-    std::ranges::for_each(known.head.history(), learn);
-    for (const uint32_t run : known.head.ousted_runs()) Oust(head, run);
-    forgotten_epoch = std::max(forgotten_epoch, known.head.forgotten_epoch());
-    RaiseFloor(wire::StampOf(mark->floor()));
-    // A view that a later epoch's mark lacks was retired. Few nodes still name it, so it could not close
-    // again.
-    latest_lost = std::max(latest_lost, mark->position().epoch());
-    if (mark->position().epoch() < latest_lost) continue;
-    for (const wire::View& view : mark->views()) {
-      const auto same = [&](const wire::View& own) { return wire::TagOf(own) == wire::TagOf(view); };
-      if (std::ranges::none_of(head.views(), same)) {
-        wire::View& added = *head.add_views() = view;
-        added.clear_members();
-        added.clear_has_this_node();
-      }
-    }
-  }
-  // A node that has been away may yet name the epochs that those marks have forgotten.
-  head.set_forgotten_epoch(forgotten_epoch);
-  // A backup has those too, but only as far as they had got.
-  const auto forgotten = [&](const wire::Position& last) { return last.epoch() <= head.forgotten_epoch(); };
-  history.erase(std::ranges::remove_if(history, forgotten).begin(), history.end());
-  head.set_trusted_from(epoch);
-  // Nodes that nobody here has heard of may have leases too.
-  head.add_views()->mutable_id()->set_term(epoch);
-  return recalled;
-}
-
 void LogState::BeginEpoch(uint64_t epoch, uint64_t term) {
   auto& history = *head.mutable_history();
   while (history.size() >= kEpochsRemembered) {
@@ -148,7 +109,6 @@ void LogState::BeginEpoch(uint64_t epoch, uint64_t term) {
   wire::Position& first = *history.Add();
   first.set_epoch(epoch);
   first.set_term(term);
-  head.set_ends_kept_in(term);
 }
 
 }  // namespace rangewell::meta

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 
 #include "meta/log/node_lists.h"
 #include "wire/fields.h"
@@ -10,11 +9,13 @@
 namespace rangewell::meta {
 
 struct LogState {
-  // As far as the mark tells: its history, its gaps, and its views without their members.
+  // As far as the mark tells: its history, and its views without their members.
   static LogState Of(const wire::Mark& mark);
+  static LogState FirstOf(const wire::Generation& generation);
 
   // The id 0 stands for the nodes that nobody can name, and gives none.
   const NodeList::Members& Nodes(uint64_t list) const;
+  const NodeList::Members& LatestMembers() const;
   uint64_t Keep(const NodeListPtr& list);
   void ForgetUnusedLists();
 
@@ -27,19 +28,15 @@ struct LogState {
   void RaiseBase(Stamp to);
   void BarLabelsBefore(Stamp stamp);
 
-  wire::Mark DescribePast() const;  // Only its history and its gaps.
+  std::string DescribeHistory() const;  // As in a mark.
   // Only where the history has been forgotten does this go by the epochs' numbers.
   bool Has(const wire::Position& entry) const;
   // False if the node that has this mark knows of an entry that the log has lost.
   bool Contains(const wire::Mark& mark) const;
-  // Makes a log that cannot be trusted safe to go on with. It keeps all that nodes hold which missed nothing.
-  // Gives the lost tombstones that the marks have, which the epoch's first entry must log again.
-  wire::RecentTombstones Repair(std::span<const wire::Mark* const> marks, uint64_t epoch);
   void BeginEpoch(uint64_t epoch, uint64_t term);
 
   wire::LogHead head;
-  std::map<uint64_t, NodeListPtr> lists;                     // Those that the head refers to.
-  std::shared_ptr<const wire::RecentTombstones> last_batch;  // Once this owner has written or read it.
+  std::map<uint64_t, NodeListPtr> lists;  // Those that the head refers to.
 };
 
 }  // namespace rangewell::meta

@@ -99,7 +99,9 @@ void LogWriter::FindOut() {
     if (!page) return timer_->Set(loop_.Now() + kRetryAfter, [this] { FindOut(); });
     const bool landed =
         !page->cells.empty() && page->cells.front().value == keys::Count(membership_.groups_landed() + 1);
-    landed ? GroupLanded() : membership_.StartOver();
+    if (landed) return GroupLanded();
+    timer_->Set(loop_.Now() + Timeout(), [this] { SendGroup(); });  // The right ledger may come back.
+    membership_.Refused(page->revision);
   };
   ledger_.Read(keys::Only(keys::WriteCount(member_)), Timeout(), lifetime_.Guard(answered));
 }

@@ -7,11 +7,10 @@ namespace {
 
 // The head is written again with every entry.
 constexpr int kMostEarlierEpochs = 256;
-constexpr int kMostOustedRuns = 64;
 
 uint32_t LowHalf(uint64_t random) { return static_cast<uint32_t>(random); }
 
-// An older release forgets epochs without adding to them, and so does a repair.
+// An earlier release may have forgotten epochs without adding to them.
 bool EarlierEpochsAreWhole(const wire::LogHead& head) {
   return !head.earlier_epochs().empty() && head.earlier_epochs_size() == head.earlier_terms_size() &&
          *head.earlier_epochs().rbegin() == head.forgotten_epoch();
@@ -45,29 +44,10 @@ void ForgetEpoch(wire::LogHead& head, const wire::Position& last) {
   terms.Add(LowHalf(last.term()));
 }
 
-uint64_t LastUnknownEpoch(const wire::LogHead& head) {
-  return EarlierEpochsAreWhole(head) ? head.earlier_epochs(0) : head.forgotten_epoch();
-}
-
 bool MayHaveForgotten(const wire::LogHead& head, const wire::Position& entry) {
-  return entry.epoch() <= LastUnknownEpoch(head) ||
-         std::ranges::count(head.earlier_terms(), LowHalf(entry.term())) > 0;
-}
-
-void Oust(wire::LogHead& head, Incarnation run) {
-  if (IsOusted(head, run)) return;
-  auto& runs = *head.mutable_ousted_runs();
-  if (runs.size() >= kMostOustedRuns) runs.erase(runs.begin());
-  runs.Add(LowHalf(run));
-}
-
-void Reinstate(wire::LogHead& head, Incarnation run) {
-  auto& runs = *head.mutable_ousted_runs();
-  runs.erase(std::ranges::remove(runs, LowHalf(run)).begin(), runs.end());
-}
-
-bool IsOusted(const wire::LogHead& head, Incarnation run) {
-  return std::ranges::count(head.ousted_runs(), LowHalf(run)) > 0;
+  // Nothing tells the log's own epochs up to this one from those of another history.
+  const uint64_t unknown = EarlierEpochsAreWhole(head) ? head.earlier_epochs(0) : head.forgotten_epoch();
+  return entry.epoch() <= unknown || std::ranges::count(head.earlier_terms(), LowHalf(entry.term())) > 0;
 }
 
 }  // namespace rangewell::meta

@@ -14,6 +14,7 @@ void ShardLog::SetEpoch(uint64_t epoch) {
 
 void ShardLog::Begin(LogState inherited, io::Callback counted) {
   inherited.head.set_pool_id(services_.membership.map().pool_id());
+  inherited.head.set_generation(services_.membership.map().generation().id());
   inherited.BeginEpoch(epoch_, term_);
   draft_ = landed_ = counted_ = std::move(inherited);
   Amend();
@@ -49,14 +50,7 @@ void ShardLog::Append() {
   awaiting_entry_ = std::exchange(awaiting_draft_, {});
   draft_.ForgetUnusedLists();
   ++services_.stats.log_entries;
-  wire::LogHead stored = draft_.head;
-  for (wire::View& view : *stored.mutable_views()) {
-    if (view.addresses().empty()) continue;
-    wire::View& apart = *stored.add_addresses_of_views();
-    *apart.mutable_id() = view.id();
-    apart.mutable_addresses()->Swap(view.mutable_addresses());
-  }
-  services_.writer.Write(CheckedCell(keys::Head(shard_), stored));
+  services_.writer.Write(CheckedCell(keys::Head(shard_), draft_.head));
   // The copy also keeps its lists from being swept away while it is queued.
   services_.writer.WhenWritten(lifetime_.Guard([this, entry = draft_]() mutable {
     landed_ = std::move(entry);

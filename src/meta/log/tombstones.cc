@@ -1,7 +1,5 @@
 #include "meta/log/tombstones.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cstring>
 
 #include "base/digest.h"
@@ -12,8 +10,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr int kPerBatch = 32;
-constexpr int kMostShardsWithLastBatch = 1024;  // One message has the marks of all shards.
-constexpr uint64_t kBytesPerBatch = 1280;       // In the ledger, with its key and the ledger's own overhead.
+constexpr uint64_t kBytesPerBatch = 1280;  // In the ledger, with its key and the ledger's own overhead.
 constexpr double kShareOfQuota = 0.3;
 // Renewals must always find room.
 constexpr double kRefuseFrom = 0.9;
@@ -80,8 +77,7 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
   if (!leftovers && head->first_batch() == head->next_batch()) return;
 
   const auto found = std::make_shared<std::deque<Batch>>();
-  const auto last = std::make_shared<wire::TombstoneBatch>();
-  auto take = [this, head, found, last](const ledger::Cell& cell) {
+  auto take = [this, head, found](const ledger::Cell& cell) {
     const uint64_t number = keys::LastNumberOf(cell.key);
     if (number < head->first_batch() || number >= log_.draft().head.next_batch())
       return services_.writer.Write({cell.key});
@@ -89,10 +85,9 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
     if (number >= head->next_batch() || !ParseChecked(cell, stored)) return;
     for (const wire::Tombstone& tombstone : stored.tombstones()) Note(tombstone, number);
     found->push_back(Summarize(number, stored));
-    if (number + 1 == head->next_batch()) *last = std::move(stored);
   };
-  auto done = [this, head, found, last, on_loaded = std::move(on_loaded)] {
-    Loaded(*head, std::move(*found), *last);
+  auto done = [this, head, found, on_loaded = std::move(on_loaded)] {
+    Loaded(*head, std::move(*found));
     on_loaded();
   };
   loading_ = true;
@@ -104,44 +99,17 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
 }
 
 // `head` is as it was when the load began.
-void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found,
-                        const wire::TombstoneBatch& last) {
+void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
   scan_.reset();
   turn_.reset();
-  loading_ = false;
   uint64_t missing = head.batch_tokens();
   for (const Batch& batch : found) missing ^= batch.token;
+  if (missing != 0)
+    return services_.membership.HaltPool(
+        fmt::format("the ledger has lost tombstones of shard {}", log_.shard()));
+  loading_ = false;
   batches_.insert(batches_.begin(), std::make_move_iterator(found.begin()),
                   std::make_move_iterator(found.end()));
-  if (missing == 0) return OfferLoadedBatch(last);
-
-  spdlog::error(
-      "the ledger has lost tombstones of shard {}, so nodes that have missed a change drop that shard",
-      log_.shard());
-  ++services_.stats.log_repairs;
-  LogState& log = log_.Amend();
-  log.RaiseBase(log.floor());
-  log.BarLabelsBefore(StampAt(log_.epoch(), kLongAgo));
-  log.head.set_trusted_from(log_.epoch());
-  log.head.set_batch_tokens(log.head.batch_tokens() ^ missing);
-}
-
-// This owner's first marks have taken the place of those that had it.
-void Tombstones::OfferLoadedBatch(const wire::TombstoneBatch& last) {
-  if (last.tombstones().empty() || log_.draft().last_batch ||
-      services_.membership.map().shards_size() > kMostShardsWithLastBatch)
-    return;
-  LogState& log = log_.Amend();
-  Stamp since;  // The base stands for those that have been dropped.
-  for (size_t i = 0; i + 1 < batches_.size(); ++i)
-    since = std::max(since, Stamp{batches_[i].logged.epoch, batches_[i].logged.time + 1});  // As in Add.
-  auto recent = std::make_shared<wire::RecentTombstones>();
-  // The entry at which the earlier batches end is not stored. A log that has this later one has them too.
-  *recent->mutable_since() = log.head.end_of_batches();
-  wire::SetStamp(recent->mutable_since()->mutable_logged(),
-                 std::min(since, wire::StampOf(log.head.end_of_batches().logged())));
-  *recent->mutable_tombstones() = last.tombstones();
-  log.last_batch = std::move(recent);
 }
 
 size_t Tombstones::MostBatches() const {
@@ -157,14 +125,8 @@ bool Tombstones::full() const {
          services_.ledger.space().share_used() >= kRefuseFrom;
 }
 
-bool Tombstones::AwaitFirstChange() const {
-  const wire::PoolMap& map = services_.membership.map();
-  return !wire::IsOrdered(map) && log_.counted().floor().epoch == 0;
-}
-
 void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted) {
   LogState& log = log_.Amend();
-  if (AwaitFirstChange()) log.RaiseFloor(StampAt(1, kLongAgo));  // That is below every sync.
   for (const auto& absence : log.head.absences()) log.RaiseFloor(wire::StampOf(absence.left()));
   // If this log is a backup, one that it never heard of may have synced them since, but not in this epoch.
   const Stamp epoch_began = StampAt(log_.epoch(), kLongAgo);
@@ -184,38 +146,14 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   tombstone.set_key_low(hash.second);
   wire::SetStamp(tombstone.mutable_stamp(), stamp);
   tombstone.set_of_put(of_put);
-  Added(tombstone, StampAt(log_.epoch(), services_.loop.Now() + 1ns));
-  log_.WhenWitnessed(std::move(counted));
-}
-
-// They keep their date, so that a later repair does not take them for news to a node that had seen them.
-void Tombstones::LogAgain(const wire::RecentTombstones& recalled) {
-  for (uint32_t done = 0; const wire::Tombstone& tombstone : recalled.tombstones()) {
-    const wire::StampId& logged = done++ < recalled.in_batch() ? recalled.batch_logged() : recalled.logged();
-    Added(*log_.Amend().head.add_tombstones() = tombstone, wire::StampOf(logged));
-  }
-}
-
-void Tombstones::Added(const wire::Tombstone& tombstone, Stamp logged) {
-  LogState& log = log_.Amend();
   Note(tombstone, log.head.next_batch());
   ++services_.stats.tombstones;
-  wire::TombstonePlace& end = *log.head.mutable_end_of_tombstones();
-  *end.mutable_entry() = log.position();
-  wire::SetStamp(end.mutable_logged(), std::max(logged, wire::StampOf(end.logged())));
-  if (log.head.tombstones_size() >= kPerBatch) MoveOutOfHead(log);
+  if (latest.size() >= kPerBatch) MoveOutOfHead(log);
+  log_.WhenWitnessed(std::move(counted));
 }
 
 void Tombstones::MoveOutOfHead(LogState& log) {
   wire::LogHead& head = log.head;
-  if (services_.membership.map().shards_size() <= kMostShardsWithLastBatch) {
-    auto last = std::make_shared<wire::RecentTombstones>();
-    *last->mutable_since() = head.end_of_batches();
-    *last->mutable_tombstones() = head.tombstones();
-    log.last_batch = std::move(last);
-  }
-  *head.mutable_end_of_batches() = head.end_of_tombstones();
-
   wire::TombstoneBatch stored;
   stored.mutable_tombstones()->Swap(head.mutable_tombstones());
   wire::SetStamp(stored.mutable_logged(), StampAt(log_.epoch(), services_.loop.Now()));
@@ -233,7 +171,6 @@ Stamp Tombstones::BaseToFit(Stamp limit) const {
   return base;
 }
 
-// A repair raises the base too. But a node that was synced by an owner on another ledger still needs these.
 void Tombstones::DropUpToBase() {
   for (; loaded() && batches_.size() > MostBatches() && batches_.front().logged <= log_.draft().base();
        batches_.pop_front()) {

@@ -21,7 +21,7 @@ class Tombstones {
   Tombstones(Services& services, ShardLog& log, std::function<bool()> members_synced)
       : services_(services), log_(log), members_synced_(std::move(members_synced)) {}
 
-  // Once the log has begun. `leftovers` says that an earlier log's may be in the ledger.
+  // Once the log has begun. `leftovers` says that an earlier generation's may be in the ledger.
   void Load(bool leftovers, io::Callback on_loaded);
   bool loaded() const { return !loading_; }
 
@@ -31,11 +31,7 @@ class Tombstones {
 
   // Changes that need a tombstone are refused meanwhile.
   bool full() const;
-  // A pool that no operator ordered may stand in for one whose ledger is late. That pool's disks must learn,
-  // whenever they come, that a shard has changed here. So its first change needs one, which raises the floor.
-  bool AwaitFirstChange() const;
   void Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted);
-  void LogAgain(const wire::RecentTombstones& recalled);  // Straight after Load.
 
   // How far the base must rise for them to fit their budget, but not beyond `limit`.
   Stamp BaseToFit(Stamp limit) const;
@@ -60,9 +56,7 @@ class Tombstones {
   bool Ends(KeyHash hash, Stamp version) const;
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
-  void Loaded(const wire::LogHead& head, std::deque<Batch> found, const wire::TombstoneBatch& last);
-  void OfferLoadedBatch(const wire::TombstoneBatch& last);
-  void Added(const wire::Tombstone& tombstone, Stamp logged);
+  void Loaded(const wire::LogHead& head, std::deque<Batch> found);
   void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;
 

@@ -4,14 +4,10 @@
 #include <ranges>
 #include <utility>
 
-#include "meta/log/gaps.h"
-#include "meta/log/recall.h"
-
 namespace rangewell::meta {
 namespace {
 
 constexpr int kBreaksForgiven = 2;
-constexpr size_t kNodesWithTombstones = 4;  // The witnesses, and one in case one of them is silent.
 
 }  // namespace
 
@@ -53,17 +49,14 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
   if (attachment.state == Attachment::kDetached || attachment.state == Attachment::kToReset) {
     news().set_epoch(log_.epoch());
     news().set_term(log_.term());
-    news().set_knows_gaps(true);
     news().set_reset(attachment.state == Attachment::kToReset);
-    news().set_ousted(attachment.state == Attachment::kToReset && attachment.ousted);
     attachment = {.state = Attachment::kAsked,
                   .serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),
                   .listed = attachment.listed,
                   .granted = attachment.granted,
                   .view_held = attachment.view_held,
-                  .broken_off = attachment.broken_off,
-                  .risk_accepted = attachment.risk_accepted && !attachment.ousted};
+                  .broken_off = attachment.broken_off};
   }
   if (attachment.state < Attachment::kReported) return;
   if (attachment.mark_sent < log_.landed().position().index())
@@ -84,36 +77,14 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     AskForInventory(attachment, news());
     attachment.state = Attachment::kListing;
   }
-  if (node.heartbeat.held_shards() > 0) news().set_doubted_before(DoubtedBefore(log_.draft().head));
-  attachment.risk_accepted &= attachment.hold.has_value();
-  const auto verdict = attachment.hold ? VerdictOn(*attachment.hold, log_.draft(), attachment.risk_accepted)
-                                       : wire::Hold::KEEP;
-  if (verdict != wire::Hold::KEEP && (attachment.state == Attachment::kSynced || news().has_list_from())) {
-    news().set_verdict(verdict);
-    if (verdict == wire::Hold::RELEASE)
-      attachment.synced = std::min(attachment.synced, wire::StampOf(attachment.hold->synced()));
-  }
   attachment.granted = node.heartbeat_at;
   attachment.state == Attachment::kSynced ? heartbeat.add_leased(log_.shard())
                                           : heartbeat.add_extended(log_.shard());
 }
 
-bool Attachments::AnyAwaitsOperator() const {
-  return std::ranges::any_of(by_node_, [&](const Attachment& each) {
-    return each.hold && AwaitsOperator(*each.hold, log_.draft());
-  });
-}
-
-void Attachments::AcceptRisk() {
-  for (Attachment& each : by_node_) each.risk_accepted |= each.hold.has_value();
-}
-
 void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
-  Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
-  if (attachment.from_disk && !attachment.knows_gaps)  // It would serve what it ought to hold.
-    base = std::max(base, StampAt(DoubtedBefore(log_.draft().head), kLongAgo));
+  const Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
   wire::SetStamp(news.mutable_list_from(), base);
-  news.set_doubted_before(DoubtedBefore(log_.draft().head));
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
   attachment.synced = std::max(attachment.synced, base);
   if (!attachment.memory_synced) return;
@@ -129,48 +100,28 @@ bool Attachments::MayList(const Attachment& attachment) const {
   const LogState& log = log_.draft();
   return tombstones_.loaded() ||
          (attachment.synced >= log.floor() && attachment.synced.epoch >= log.head.trusted_from() &&
-          !attachment.has_prepared && !attachment.from_disk && !attachment.hold);
+          !attachment.has_prepared && !attachment.from_disk);
 }
 
 void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const {
   const LogState& log = log_.landed();
   *mark.mutable_position() = log.position();
   *mark.mutable_floor() = log.head.floor();
-  if (attachment.knows_gaps && attachment.mark_sent < past_changed_at_) mark.MergeFrom(past_);
-  if (attachment.knows_gaps) {
-    mark.set_bounds(bounds_);
-    if (first_asked_.size() < kNodesWithTombstones || std::ranges::count(first_asked_, node.id) > 0)
-      mark.set_recent(recent_);
-  }
+  if (attachment.mark_sent == 0) mark.set_history(history_);
   if (std::exchange(attachment.mark_sent, log.position().index()) >= views_changed_at_) return;
   for (const wire::View& view : log.head.views()) {
     wire::View& marked = *mark.add_views() = view;
     marked.clear_members();
     marked.clear_gone();
-    marked.clear_addresses();
     marked.set_has_this_node(IsMember(log, view, node));
   }
 }
 
 void Attachments::EntryLanded() {
-  bounds_ = DescribeBounds(log_.landed());
-  recent_ = DescribeRecent(log_.landed());
-  first_asked_.clear();
-  for (size_t i = 0; i < by_node_.size() && first_asked_.size() < kNodesWithTombstones; ++i) {
-    const auto node = static_cast<NodeId>((next_witness_ + i) % by_node_.size());
-    if (StateOf(node) >= Attachment::kReported) first_asked_.push_back(node);
-  }
-
+  if (history_.empty()) history_ = log_.landed().DescribeHistory();
   std::vector<uint64_t> views;
   for (const wire::View& view : log_.landed().head.views()) views.push_back(wire::TagOf(view));
   if (std::exchange(marked_views_, views) != views) views_changed_at_ = log_.landed().position().index();
-  const auto& ousted = log_.landed().head.ousted_runs();
-  if (!past_.history().empty() && past_.gaps_size() == log_.landed().head.gaps_size() &&
-      std::ranges::equal(marked_ousted_, ousted))
-    return;
-  marked_ousted_.assign(ousted.begin(), ousted.end());
-  past_ = log_.landed().DescribePast();
-  past_changed_at_ = log_.landed().position().index();
 }
 
 bool Attachments::GatherWitnesses(size_t needed, size_t more) {
@@ -201,7 +152,7 @@ bool Attachments::HasWitness() const {
 
 bool Attachments::GatherMember() {
   const uint64_t index = log_.landed().position().index();
-  auto in_touch = LatestMembersOf(log_.counted()) | std::views::filter([&](const NodeList::Member& member) {
+  auto in_touch = log_.counted().LatestMembers() | std::views::filter([&](const NodeList::Member& member) {
                     return StateOf(member.node) >= Attachment::kReported &&
                            services_.roster[member.node].incarnation() == member.incarnation;
                   }) |

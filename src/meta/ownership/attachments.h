@@ -16,15 +16,14 @@ struct Attachment {
   enum State : uint8_t {
     kDetached,
     kAsked,
-    kToReset,  // Changes have left no tombstones for it, so it must drop or hold the shard before it may
-               // join.
+    kToReset,  // Changes have left no tombstones for it, so it must drop the shard before it may join.
     kReported,
     kListing,
     kSynced,
   };
 
   State state = kDetached;
-  // These nine are as it reported them.
+  // These seven are as it reported them.
   bool empty = false;
   uint64_t emptied_in = 0;
   bool has_prepared = false;
@@ -32,9 +31,7 @@ struct Attachment {
   bool from_disk = false;
   std::optional<Stamp> memory_synced = {};
   std::optional<Stamp> label = Stamp();  // Until it has said, its disks may be of any age.
-  std::optional<wire::Hold> hold = {};
-  bool knows_gaps = false;
-  bool leased = false;  // It has said that it has a lease from this attachment.
+  bool leased = false;                   // It has said that it has a lease from this attachment.
   // It gave up its leases while it was attached. Having accepted this epoch, and forgotten its view, it can
   // get another only by being attached again.
   bool resigned = false;
@@ -50,11 +47,6 @@ struct Attachment {
   uint64_t view_held = 0;
   int broken_off = 0;  // Earlier attachments in a row that ended while it might hold any key.
   bool on_trial = false;
-  bool ousted = false;         // With kToReset: it is to hold the shard.
-  bool risk_accepted = false;  // An operator wants what it holds to be served.
-
-  // It could not serve a copy of what was put then.
-  bool Holds(Stamp put) const { return hold && put.epoch < hold->before(); }
 };
 
 class Attachments {
@@ -89,9 +81,6 @@ class Attachments {
   bool GatherWitnesses(size_t needed, size_t more);
   bool HasWitness() const;  // Of the entry that has landed.
   void EntryLanded();
-  // Whether only an operator can release some node's hold, and that order.
-  bool AnyAwaitsOperator() const;
-  void AcceptRisk();
 
  private:
   bool IsMember(const LogState& log, const wire::View& view, const NodeInfo& node) const;
@@ -108,11 +97,7 @@ class Attachments {
   size_t next_witness_ = 0;
   std::vector<uint64_t> marked_views_;  // The tags of those in the entry that has landed,
   uint64_t views_changed_at_ = 1;       // and the index since which they have been the same.
-  wire::Mark past_;                     // The same for its history and its gaps.
-  std::vector<uint32_t> marked_ousted_;
-  uint64_t past_changed_at_ = 1;
-  std::string bounds_, recent_;      // As in the mark of that entry,
-  std::vector<NodeId> first_asked_;  // and the nodes that are sent the latter.
+  std::string history_;                 // As in the mark of the first entry.
 };
 
 }  // namespace rangewell::meta

@@ -1,61 +1,87 @@
 #include "meta/ownership/founding.h"
 
-#include <algorithm>
-#include <ranges>
-
 #include "base/limits.h"
-#include "meta/log/ledger_keys.h"
 #include "meta/ownership/settings.h"
-#include "wire/messages.pb.h"
+#include "meta/ownership/stored_map.h"
 
 namespace rangewell::meta {
 namespace {
 
 constexpr Duration kTimeout = 2s;
+constexpr uint32_t kDefaultShards = 256;
+
+Result<wire::PoolMap> NewPool(const StoredMap& old, const Founding& founding, io::Loop& loop) {
+  if (!old.absent()) {
+    return Status(Code::kInvalid,
+                  old.map
+                      ? fmt::format("the ledger already holds the pool {:016x}: start meta servers on it, "
+                                    "or add --replace to forget every object",
+                                    old.map->pool_id())
+                      : "the ledger holds a damaged pool: run `rangewell recover`");
+  }
+  wire::Generation generation;
+  generation.set_id(loop.Random() | 1);
+  return FirstMapOf(founding.pool_id != 0 ? founding.pool_id : loop.Random() | 1, generation,
+                    founding.shards != 0 ? founding.shards : kDefaultShards, {});
+}
+
+// Only a sound ledger is sure to know the latest generation, which the next one must outnumber.
+Result<wire::PoolMap> EmptiedPool(const StoredMap& old, const Founding& founding, io::Loop& loop) {
+  if (old.absent()) return Status(Code::kInvalid, "the ledger holds no pool to replace: check --ledger");
+  std::string fault = old.FaultFor(founding.pool_id != 0 || !old.map ? founding.pool_id : old.map->pool_id());
+  if (fault.empty() && !old.map->halted().empty()) fault = "the pool is halted, since " + old.map->halted();
+  if (!fault.empty())
+    return Status(Code::kInvalid, fault + ": check --ledger, or run `rangewell recover` first");
+  wire::Generation generation;
+  generation.set_id(loop.Random() | 1);
+  generation.set_number(old.map->generation().number() + 1);
+  generation.set_first_kept(generation.number());
+  return FirstMapOf(old.map->pool_id(), generation,
+                    founding.shards != 0 ? founding.shards : old.map->shards_size(), *old.map);
+}
 
 }  // namespace
 
-ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground, uint64_t founding) {
+wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, uint32_t shards,
+                         const wire::PoolMap& earlier) {
   wire::PoolMap map;
-  map.set_pool_id(pool.id);
-  map.set_generation(pool.generation);
-  map.set_founding(founding);
-  map.set_settings_lost(old.map ? old.map->settings_lost() : ground != Ground::kJustCreated);
-  map.set_restored_from(old.map ? old.map->restored_from() : 0);
-  map.set_version(1);
-  map.set_settled(ground == Ground::kJustCreated || ground == Ground::kWiped);
-  for (uint32_t i = 0; i < pool.shards; ++i) map.add_shards()->set_logged(ground == Ground::kWiped);
-  if (old.map) InheritSettings(map, *old.map);
+  map.set_pool_id(pool_id);
+  *map.mutable_generation() = generation;
+  map.set_version(earlier.version());
+  map.set_settled(true);
+  for (uint32_t i = 0; i < shards; ++i) map.add_shards();
+  if (earlier.has_settings()) InheritSettings(map, earlier);
+  return map;
+}
 
+ledger::Transaction BeginGeneration(const ledger::Page& page, const wire::PoolMap& first, uint64_t random) {
   ledger::Transaction transaction{.urgent = true};
-  old.Replace(map, transaction);
-  if (old.map) {
-    for (const auto& member : old.map->members())
-      transaction.writes.push_back({keys::Membership(member.id())});
+  StoredMap::In(page).Replace(first, random, transaction);
+  for (const ledger::Cell& cell : page.cells) {
+    if (cell.key.starts_with(keys::kRenewals) && transaction.writes.size() < ledger::kMaxCells)
+      transaction.writes.push_back({keys::Membership(keys::LastNumberOf(cell.key))});
   }
   return transaction;
 }
 
-void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t generation, Ground ground,
-               const std::function<void(Status)>& done) {
-  if (shards == 0 || shards > kMaxShards) {
-    return done({Code::kInvalid, fmt::format("a pool has 1 to {} shards", kMaxShards)});
-  }
-  ledger.Read(keys::Under(keys::kWatched), kTimeout, [=, &loop, &ledger](std::optional<ledger::Page> page) {
+void FoundPool(io::Loop& loop, ledger::Ledger& ledger, const Founding& founding,
+               const std::function<void(Result<uint64_t>)>& done) {
+  if (founding.shards > kMaxShards)
+    return done(Status(Code::kInvalid, fmt::format("a pool has 1 to {} shards", kMaxShards)));
+  ledger.Read(StoredMap::Scan(), kTimeout, [=, &loop, &ledger](std::optional<ledger::Page> page) {
     const Status no_answer(Code::kUnavailable, "the ledger does not answer: check that it is running");
     if (!page) return done(no_answer);
     const StoredMap old = StoredMap::In(*page);
-    if (!old.absent() && ground != Ground::kReplace) {
-      return done({Code::kInvalid,
-                   "the ledger already holds a pool: start meta servers on it, or add --replace to forget "
-                   "every object"});
-    }
-    const Identity pool{loop.Random() | 1, std::max(generation, old.map ? old.map->generation() + 1 : 1),
-                        shards};
-    ledger.Apply(Founding(old, pool, ground, /*founding=*/0), kTimeout, [=](ledger::Commit commit) {
-      done(commit.outcome == ledger::Outcome::kCommitted ? Status()
-                                                         : Status(Code::kTimeout, no_answer.message()));
-    });
+    if (!founding.replace && old.map && old.map->pool_id() == founding.pool_id) return done(founding.pool_id);
+    const Result<wire::PoolMap> first = (founding.replace ? EmptiedPool : NewPool)(old, founding, loop);
+    if (!first.ok()) return done(first.status());
+    ledger.Apply(BeginGeneration(*page, *first, loop.Random()), kTimeout,
+                 [done, no_answer, id = first->pool_id()](ledger::Commit commit) {
+                   if (commit.outcome == ledger::Outcome::kCommitted) return done(id);
+                   done(commit.outcome == ledger::Outcome::kRefused
+                            ? Status(Code::kUnavailable, "the pool's map has just changed")
+                            : Status(Code::kTimeout, no_answer.message()));
+                 });
   });
 }
 

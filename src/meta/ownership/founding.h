@@ -1,36 +1,32 @@
-// Starting a pool in a ledger.
+// Beginning a generation of a pool in a ledger. Only an operator's commands do that, and never a server.
 #pragma once
 
-#include <compare>
 #include <functional>
 
 #include "io/loop.h"
 #include "ledger/ledger.h"
-#include "meta/ownership/stored_map.h"
 #include "rangewell/status.h"
+#include "wire/messages.pb.h"
 
 namespace rangewell::meta {
 
-// What nodes remember of their pool, and enough to found it again in a ledger that has been wiped.
-struct Identity {
-  uint64_t id = 0;
-  uint64_t generation = 0;  // As in the PoolMap.
-  uint32_t shards = 0;
-
-  auto operator<=>(const Identity&) const = default;
+struct Founding {
+  uint64_t pool_id = 0;  // 0 picks a new one, or with `replace` takes the pool's.
+  uint32_t shards = 0;   // 0 for the default, or with `replace` for the pool's.
+  bool replace = false;  // The ledger's pool keeps its id and its settings, and gives up every object.
 };
 
-// What the founder knows of the ledger. A new pool waits for the leases of any earlier one to run out, except
-// in the first case, since an empty ledger may be a wiped one.
-enum class Ground { kJustCreated, kEmpty, kReplace, kWiped };
+// Gives the pool's id, or kInvalid if the ledger does not suit. A pool that it has already, with the id that
+// is given, is left as it is. It is worth trying again after kUnavailable, when nothing was written, and
+// after kTimeout, when the write may have landed.
+void FoundPool(io::Loop& loop, ledger::Ledger& ledger, const Founding& founding,
+               const std::function<void(Result<uint64_t>)>& done);
 
-// For an operator. `generation` is the time of day, which orders pools across a wipe.
-// Gives kInvalid if there is a pool that is not to be replaced. It is worth trying again after kUnavailable,
-// when nothing was written, and after kTimeout, when the write may have landed.
-void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t generation, Ground ground,
-               const std::function<void(Status)>& done);
+// A map with no members and no logs, which has the settings of `earlier` and a version no lower.
+wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, uint32_t shards,
+                         const wire::PoolMap& earlier);
 
-// The transaction that does it. `old` is what the ledger holds now, and `founding` is as in the PoolMap.
-ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground, uint64_t founding);
+// Puts that in place of the map in `page`, and takes away the right of every member to write.
+ledger::Transaction BeginGeneration(const ledger::Page& page, const wire::PoolMap& first, uint64_t random);
 
 }  // namespace rangewell::meta

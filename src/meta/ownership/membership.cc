@@ -5,9 +5,8 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "meta/log/ledger_keys.h"
-#include "meta/ownership/first_release.h"
-#include "meta/ownership/founding.h"
 #include "wire/fields.h"
+#include "wire/generation.h"
 
 namespace rangewell::meta {
 namespace {
@@ -16,27 +15,16 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kGap = 900ms;  // In another member's renewals.
 constexpr Duration kLongestElection = 4s;
 constexpr Duration kComplainEvery = 1min;
-constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one transaction.
+constexpr int kMaxMembers = 100;  // A new generation expels them all in one transaction.
 constexpr size_t kRenewalsPerLease = kLease / kRenewalInterval;
 constexpr size_t kMaxExpulsionsAtOnce = 32;
 // Nodes that start, or that come back, reach all the servers within this time of each other.
 constexpr Duration kCutOffAfter = kLongestRedialPause + kHeartbeatInterval;
-// Only their own ledger can vouch for disks, and after a reboot its volume may come later than the servers.
-constexpr Duration kAwaitLedgerOfDisksFor = 30s;
+constexpr Duration kAdmissionsStandFor = 10min;
 
 bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
-  if (map.pool_id() != earlier.pool_id()) return false;
+  if (map.generation().id() != earlier.generation().id()) return false;
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
-}
-
-// Versions begin again after a wipe, so a change that was meant for one history could land on another.
-ledger::Cell SaltedStamp(const wire::PoolMap& map) {
-  return {keys::kMapStamp, fmt::format("{}.{}", *StoredMap::Of(map).stamp.value, map.salt())};
-}
-
-// A map that has just been founded has no salt in its stamp, and nor has one that an older server wrote.
-bool HasStampOf(const StoredMap& stored, const wire::PoolMap& map) {
-  return stored.stamp == SaltedStamp(map) || stored.stamp == StoredMap::Of(map).stamp;
 }
 
 bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
@@ -60,11 +48,10 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
                        io::Callback on_change)
     : loop_(loop),
       ledger_(ledger),
+      pool_id_(config.pool_id),
       address_(config.advertise),
       domain_(config.domain.empty() ? std::string(HostOf(config.advertise)) : config.domain),
-      to_unix_time_(config.to_unix_time),
       certificate_expired_(config.certificate_expired),
-      shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
       roster_(roster),
       gossip_(roster),
@@ -78,6 +65,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
 }
 
 bool Membership::ledger_lost() const {
+  if (halted()) return true;
   const Time last_renewal = confirmed_until_ - kConfirmedFor;
   return !confirmed() && failed_polls_ >= 2 &&
          loop_.Now() > std::max(last_poll_, last_renewal) + kLongestElection;
@@ -95,10 +83,35 @@ bool Membership::waking() const {
   return loop_.Now() > last_tick_ + kConfirmedFor || last_poll_began_ < woke_at_;
 }
 
-uint64_t Membership::least_epoch() const {
-  const int64_t date = to_unix_time_ ? (loop_.Now().time_since_epoch() + *to_unix_time_) / 1s : 0;
-  return std::max<uint64_t>(std::max<int64_t>(date, 0), map_.lost_epoch() + 1);
+std::string Membership::WhyHalted() const {
+  if (!halted()) return "";
+  return fmt::format(
+      "the pool is halted, since {}. Reads go on, but nothing can be put or removed. If the pool's own "
+      "ledger "
+      "still exists, give it to the meta servers. Otherwise run `rangewell recover`, before any meta server "
+      "is restarted",
+      halt_.why());
 }
+
+void Membership::HaltPool(const std::string& finding, uint32_t until) {
+  const bool news = halt_.finding().empty();
+  halt_.Find(finding, until != 0 ? until : map_.generation().number() + 1);
+  if (news) Lapse();
+}
+
+// A later generation may only just have begun, and the next poll then ends this halt before it is written.
+void Membership::NoteGeneration(const wire::Generation& seen) {
+  if (map_.shards().empty() || !wire::Contradicts(seen, map_.generation())) return;
+  HaltPool("a node has been in a generation of the pool that the ledger does not know",
+           std::max(seen.number(), map_.generation().number() + 1));
+}
+
+void Membership::Lapse() {
+  confirmed_until_ = std::min(confirmed_until_, loop_.Now());
+  PollNow();
+}
+
+void Membership::Refused(uint64_t revision) { halted() || revision < revision_ ? Lapse() : StartOver(); }
 
 void Membership::Tick() {
   if (const Time asleep = std::exchange(last_tick_, loop_.Now()); loop_.Now() > asleep + kConfirmedFor) {
@@ -106,14 +119,14 @@ void Membership::Tick() {
     woke_at_ = listening_since_ = loop_.Now();
   }
   timer_->Set(loop_.Now() + kRenewalInterval, [this] { Tick(); });
-  if (joined_) MayRenew() ? Renewal() : Probe();
+  if (joined_ && !halted()) MayRenew() ? Renewal() : Probe();
   if (!polling_) PollNow();
 }
 
 // A renewal whose answer does not come in time confirms nothing, and yet it keeps the others from taking
 // over.
 bool Membership::MayRenew() const {
-  if (confirmed()) return true;
+  if (confirmed() || halted()) return !halted();
   return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
 }
 
@@ -151,14 +164,14 @@ void Membership::Renewal() {
                               .urgent = true};
   auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
     renewal_waits_.Add(loop_.Now() - sent);
-    if (id != id_ || commit.outcome == ledger::Outcome::kUnknown) return;
-    if (commit.revision < expected) return DistrustLedger();
+    if (id != id_ || halted() || commit.outcome == ledger::Outcome::kUnknown) return;
+    if (commit.revision < expected) return Lapse();
     if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
     steadiness_.InTouch(loop_.Now());
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
     bool was_confirmed = confirmed();
-    last_confirmed_until_ = confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
+    confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
     renewals_sent_.push_back(sent);
     if (renewals_sent_.size() > kRenewalsPerLease) renewals_sent_.pop_front();
     if (was_confirmed) return;
@@ -172,8 +185,6 @@ void Membership::Renewal() {
 void Membership::PollNow() {
   poll_again_ = std::exchange(polling_, true);
   if (poll_again_) return;
-  ledger::Scan scan = keys::Under(keys::kWatched);
-  scan.urgent = true;
   auto polled = [this, began = loop_.Now(), id = id_, groups = groups_landed_, expected = revision_,
                  waiting = std::exchange(awaiting_poll_, {})](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
@@ -186,7 +197,7 @@ void Membership::PollNow() {
     if (poll_again_ && page) PollNow();
     for (const auto& done : waiting) done(page.has_value());
   };
-  ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
+  ledger_.Read(StoredMap::Scan(), kCallTimeout, lifetime_.Guard(polled));
 }
 
 void Membership::AfterNextPoll(std::function<void(bool)> done) {
@@ -195,146 +206,57 @@ void Membership::AfterNextPoll(std::function<void(bool)> done) {
 }
 
 void Membership::Polled(const ledger::Page& page, bool lost_writes) {
-  StoredMap stored = StoredMap::In(page);
-  if (!stored.map && map_.pool_id() != 0 && HasStampOf(stored, map_)) stored.map = map_;
-  if (!stored.map && !stored.absent()) {
-    if (loop_.Now() < next_complaint_) return;
-    next_complaint_ = loop_.Now() + kComplainEvery;
-    return spdlog::error(
-        "the pool's map in the ledger is damaged, or of another release. Unless another meta server mends "
-        "it, stop them all and start them on an empty ledger, which keeps the nodes' objects. Or `rangewell "
-        "init --replace` begins a new, empty pool");
+  const StoredMap stored = StoredMap::In(page);
+  std::string fault = stored.FaultFor(pool_id_);
+  const bool is_own = stored.map && stored.map->pool_id() == pool_id_;
+  // A restored etcd may in time look like the original again.
+  if (is_own && !fault.empty()) WriteHalt(stored, fault);
+  fault.empty() ? Follow(stored, page, lost_writes) : halt_.SeeFault(std::move(fault));
+  if (std::exchange(halt_told_, halt_.why()) != halt_.why()) {
+    halted() ? spdlog::error(WhyHalted()) : spdlog::info("the pool is no longer halted");
+    if (halted()) confirmed_until_ = std::min(confirmed_until_, loop_.Now());
+    listening_since_ = loop_.Now();
+    only_dozed_ = false;
+    on_change_();
   }
+  if (halted() && on_left_) std::exchange(on_left_, nullptr)();
+}
+
+void Membership::Follow(const StoredMap& stored, const ledger::Page& page, bool lost_writes) {
+  const wire::PoolMap& map = *stored.map;
+  const bool is_new = map_.shards().empty() || map.generation().number() > map_.generation().number();
   // Writes whose answers were lost can bring a restored ledger's revision up again, but not its map.
-  if (map_.pool_id() != 0 && (lost_writes || !stored.map || !Continues(*stored.map, map_))) DistrustLedger();
-  if (!stored.map) return Found(stored);
-  if (FirstReleaseHasServedSinceTheLogs(*stored.map)) {
-    spdlog::warn("release 0.1.0 has served this pool meanwhile, so it begins again with an empty cache");
-    const Identity pool{loop_.Random() | 1, stored.map->generation() + 1,
-                        static_cast<uint32_t>(stored.map->shards_size())};
-    return Swap(Founding(stored, pool, Ground::kReplace, /*founding=*/0));  // As if by `init`.
+  const bool gone_back = !is_new && (lost_writes || !Continues(map, map_));
+  if (gone_back) halt_.Find("the ledger has lost writes", map_.generation().number() + 1);
+  halt_.See(map);
+  if (is_new) {
+    revision_ = 0;
+    watches_.clear();
+    logged_.clear();
+    only_dozed_ = false;
+    // No node can know more than a ledger that has only just been founded.
+    const bool never_served = std::ranges::none_of(map.shards(), &wire::PoolMap::Shard::logged);
+    listening_since_ = never_served && map.generation().number() == 0 ? kLongAgo : loop_.Now();
   }
-
-  restores_.Found(*stored.map, page.ledger_id);
-  Adopt(*stored.map);
-  revision_ = std::max(revision_, page.revision);
-  if (!QuotasAreInDoubt(map_)) quotas_known_at_ = loop_.Now();
-  WatchRenewals(page);
-  if (IsProvisional() && !swapping_) pool_seen_beginning_ = map_.pool_id();
-  if (const auto wiped = WipedPool()) {
-    if (reception_.of_others == 0 && !swapping_) pool_seen_beginning_ = wiped->id;
-    return Found(stored, *wiped, Ground::kWiped);
+  if (!gone_back && (is_new || map.version() > map_.version())) Adopt(map);
+  if (!halted()) {
+    revision_ = std::max(revision_, page.revision);
+    WatchRenewals(page);
+    return Amend(stored);
   }
-  // The ledger has been restored to before `init --replace`.
-  const bool seen =
-      reception_.orphaned && succession_seen_ == std::pair(map_.pool_id(), reception_.orphaned->id);
-  const auto& successor = seen ? reception_.orphaned : reception_.successor;
-  if (successor && successor->generation > map_.generation())
-    return Found(stored, *successor, Ground::kWiped);
-  Amend(stored);
+  WriteHalt(stored, halt_.finding());
 }
 
-void Membership::Found(const StoredMap& stored) {
-  last_poll_ = loop_.Now();
-  const Identity pool = last_pool_.pool_id() != 0 ? Identity{last_pool_.pool_id(), last_pool_.generation(),
-                                                             static_cast<uint32_t>(last_pool_.shards_size())}
-                                                  : Identity{loop_.Random() | 1, 0, shards_if_founding_};
-  Found(stored, pool, last_pool_.settled() ? Ground::kWiped : Ground::kEmpty);
+void Membership::WriteHalt(const StoredMap& stored, const std::string& why) {
+  if (!stored.map->halted().empty()) return;
+  wire::PoolMap next = *stored.map;
+  next.set_halted(why);
+  ledger::Transaction transaction{.urgent = true};
+  stored.Replace(std::move(next), loop_.Random(), transaction);
+  Swap(std::move(transaction));
 }
 
-void Membership::Found(const StoredMap& stored, const Identity& pool, Ground ground) {
-  Swap(Founding(stored, pool, ground, loop_.Random() | 1));
-}
-
-bool Membership::AwaitsLedgerOfDisks() const {
-  return disks_since_ != kNever && loop_.Now() < disks_since_ + kAwaitLedgerOfDisksFor;
-}
-
-// If a server has founded this pool in an empty ledger, and the nodes show that the ledger had been wiped.
-std::optional<Identity> Membership::WipedPool() const {
-  if (!IsProvisional() || loop_.Now() < pool_first_seen_ + kGatherNodesFor) return std::nullopt;
-  if (reception_.of_others > 0) return reception_.orphaned;
-  if (!reception_.on_disks || AwaitsLedgerOfDisks()) return std::nullopt;
-  // A disk does not show that its pool is dead. With that pool's id, this one would pass for it.
-  return Identity{loop_.Random() | 1, 0, reception_.on_disks->shards};
-}
-
-// A pool that nobody ordered must not begin while any node may need its ledger, however few such nodes are.
-bool Membership::MaySettle(const wire::PoolMap& next) const {
-  if (loop_.Now() - pool_first_seen_ < kTakeoverWait + kLeaseWait || !reception_.welcome()) return false;
-  return !IsProvisional() ||
-         (loop_.Now() - kGatherNodesFor >= welcome_since_ && !reception_.disputed() &&
-          !AwaitsLedgerOfDisks() && std::ranges::none_of(next.members(), &wire::Member::disputes));
-}
-
-// Those that it knew before this server last read the ledger were undone by a restore.
-bool Membership::KnowsLaterQuotas(const NodeInfo& node, const wire::PoolMap& restored) const {
-  return restored.restored_from() != 0 && node.heartbeat.quotas_revision() >= restored.restored_from() &&
-         quotas_known_at_ != kLongAgo &&
-         node.heartbeat.quotas_age_us() < wire::ToMicros(node.heartbeat_at + kCallTimeout - quotas_known_at_);
-}
-
-void Membership::RestoreAfterAWipe(wire::PoolMap& next) {
-  if (LacksSettingsOf(next, last_with_settings_)) RestoreSettings(next, last_with_settings_);
-  restoring_since_ = next.restored_from() != 0 ? std::min(restoring_since_, loop_.Now()) : kNever;
-  if (restoring_since_ == kNever) return;
-  for (const NodeInfo& node : roster_.nodes()) {
-    if (KnowsLaterQuotas(node, next)) RestoreQuotas(next, node.heartbeat.all_quotas());
-  }
-  // Puts wait that long after a wipe anyway.
-  if (loop_.Now() - kLeaseWait < restoring_since_ || loop_.Now() - kGatherNodesFor < welcome_since_) return;
-  const auto awaited = [&](const NodeInfo& node) { return node.up() && KnowsLaterQuotas(node, next); };
-  // A server that is not back yet is among the departed.
-  if (next.departed().empty() ? std::ranges::none_of(roster_.nodes(), awaited) : NodesVouchForQuotas(next))
-    EndRestoring(next);
-}
-
-// A server that is gone told its nodes of any later revision. One that has started since cannot have heard.
-bool Membership::NodesVouchForQuotas(const wire::PoolMap& restored) const {
-  // Nodes may have restarted unseen, with memory that an older release kept, which has no quotas.
-  if (woke_at_ > quotas_known_at_) return false;
-  size_t running_then = 0;
-  size_t witnesses = 0;
-  for (const NodeInfo& node : roster_.nodes()) {
-    if (node.heartbeat.quotas_revision() >= restored.restored_from()) return false;
-    if (node.heartbeat_at + kSilenceLimit <= quotas_known_at_) continue;
-    ++running_then;
-    witnesses += node.up() && node.started < quotas_known_at_ && node.heartbeat.has_quotas_revision() ? 1 : 0;
-  }
-  return witnesses > 0 && 2 * witnesses >= running_then;
-}
-
-// The server takes the ledger as it now is. Each shard's next owner compares its log with the nodes' marks.
-void Membership::DistrustLedger() {
-  spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
-  distrusted_at_ = loop_.Now();
-  lost_epoch_ = std::max({lost_epoch_, latest_epoch_, map_.lost_epoch()});
-  restores_.Lost(map_, /*served=*/!logged_.empty());
-  if (pool_seen_beginning_ == map_.pool_id()) pool_seen_beginning_ = 0;
-  map_.Clear();
-  revision_ = 0;
-  only_dozed_ = false;
-  proven_ = false;
-  watches_.clear();
-  logged_.clear();
-  restoring_since_ = kNever;
-  StartOver();
-}
-
-void Membership::NoteLogged(uint32_t shard) {
-  logged_.insert(shard);
-  has_served_ = true;
-}
-
-void Membership::ComplainOfLostLogs() {
-  if (loop_.Now() < complained_of_logs_ + kLease) return;
-  complained_of_logs_ = loop_.Now();
-  spdlog::error(
-      "logs in the ledger are missing, damaged or behind the nodes, and are being repaired. Misses and "
-      "changes "
-      "wait for {} s, and a node that has missed a change drops that shard",
-      kLeaseWait / 1s);
-}
+void Membership::NoteLogged(uint32_t shard) { logged_.insert(shard); }
 
 void Membership::StartOver() {
   if (joined_ && !leaving_)
@@ -356,23 +278,6 @@ bool Membership::cut_off() const {
 void Membership::set_nodes_up(size_t count) {
   nodes_up_ = count;
   if (cut_off() && !Outdone(map_)) PollNow();
-}
-
-void Membership::set_reception(Reception::Count count) {
-  const bool was_disowned = std::exchange(reception_, std::move(count)).disowned();
-  welcome_since_ = reception_.welcome() ? std::min(welcome_since_, loop_.Now()) : kNever;
-  disks_since_ =
-      reception_.on_disks || reception_.lacking_drives > 0 ? std::min(disks_since_, loop_.Now()) : kNever;
-  proven_ = (proven_ || reception_.welcome()) && !disowned();
-  has_served_ &= !disowned();
-  if (!was_disowned && disowned()) {
-    spdlog::error(
-        "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
-        "that "
-        "ledger, so it serves nothing: mend its --ledger. If the pool is meant to begin again in this "
-        "ledger, "
-        "without its objects, stop the nodes with SIGINT and start them again");
-  }
 }
 
 // An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
@@ -418,35 +323,22 @@ bool Membership::OwnsShards(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.shards(), [&](const auto& shard) { return shard.owner() == id_; });
 }
 
-void Membership::NoteNode(const wire::NodeHeartbeat& heartbeat) { has_had_disks_ |= heartbeat.has_disks(); }
+void Membership::NoteNode(const wire::NodeHeartbeat& heartbeat) {
+  proven_ = true;
+  has_had_disks_ |= heartbeat.has_disks();
+}
 
 void Membership::Adopt(wire::PoolMap map) {
-  if (map_.pool_id() == 0) {
-    pool_first_seen_ = loop_.Now();
-    // Only from now on can nodes say that this is not their pool, or that a later one has replaced it.
-    if (!ever_joined_ || map.generation() < last_pool_.generation()) listening_since_ = loop_.Now();
-    if (!map.settled())
-      spdlog::info(
-          "this is a new pool: it serves once it has a node, and any earlier pool's leases have run out");
-  } else if (map.version() <= map_.version()) {
-    return;
-  }
-  if (map.settled() && std::ranges::none_of(map.shards(), &wire::PoolMap::Shard::logged))
-    listening_since_ = kLongAgo;
-  if (wire::IsOrdered(map) && map.generation() > last_pool_.generation())
-    succession_seen_ = {last_pool_.pool_id(), map.pool_id()};
-  if (map.settled() || map.generation() > 0) last_pool_ = map;
   WarnOfChanges(map_, map);
-  // Its shards' logs must be judged again.
-  const bool restored = map.restores() > map_.restores() && OwnsShards(map_);
+  if (map.admissions().SerializeAsString() != map_.admissions().SerializeAsString())
+    admissions_seen_ = loop_.Now();
   map_ = std::move(map);
-  if (map_.has_settings() && !LacksSettingsOf(map_, last_with_settings_)) last_with_settings_ = map_;
   bool member = wire::FindMember(map_, id_) != nullptr;
-  if (joined_ && (!member || restored)) return StartOver();
+  if (joined_ && !member) return StartOver();
   if (!joined_ && member) {
     joined_ = ever_joined_ = true;
     WarnOfUngrantedWishes(map_, wishes_);
-    Renewal();
+    if (!halted()) Renewal();
   }
   on_change_();
 }
@@ -505,15 +397,13 @@ void Membership::Amend(const StoredMap& stored) {
   wire::PoolMap next = map_;
   ledger::Transaction transaction{.urgent = true};
   for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
-  RestoreAfterAWipe(next);
-  if (!next.settled() && MaySettle(next)) {
-    next.set_settled(true);
-    next.clear_settings_lost();  // It is a new pool, after all.
+  next.set_settled(true);
+  if (next.has_admissions() && loop_.Now() - kAdmissionsStandFor > admissions_seen_) {
+    next.mutable_admissions()->clear_kept();
+    next.mutable_admissions()->clear_dropped();
   }
   next.set_max_domains(std::max(next.max_domains(), DomainsUp(roster_)));
   next.set_has_had_disks(has_had_disks());
-  next.set_lost_epoch(std::max(next.lost_epoch(), lost_epoch_));
-  restores_.Amend(next);
   departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
@@ -523,15 +413,12 @@ void Membership::Amend(const StoredMap& stored) {
   if (proposed_quota_)
     SetQuota(next, proposed_quota_->name_space(), proposed_quota_->bytes(), loop_.UnixTime() / 1ms);
   AssignShards(next);
-  // It also differs if it was damaged, and is then written again.
-  if (StoredMap::Of(next).cell == stored.cell && HasStampOf(stored, next)) {
+  // It also differs if a flipped bit has been put right, and is then written again.
+  if (stored.Is(next) && next.has_ledger_lead()) {
     if (on_left_ && !joined_) std::exchange(on_left_, nullptr)();
     return;
   }
-  next.set_version(map_.version() + 1);
-  next.set_salt(loop_.Random() % (1 << wire::kSaltBits));
-  stored.Replace(next, transaction);
-  *std::ranges::find(transaction.writes, keys::kMapStamp, &ledger::Cell::key) = SaltedStamp(next);
+  stored.Replace(std::move(next), loop_.Random(), transaction);
   Swap(std::move(transaction));
 }
 
@@ -594,15 +481,6 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
                                     nodes_up_, address_)
                       : "the ledger does not answer its renewals in time");
   }
-  self->set_disputes(IsProvisional() && reception_.disputed());
-  if (self->disputes() && loop_.Now() >= std::max(next_complaint_, pool_first_seen_ + 2 * kGatherNodesFor)) {
-    next_complaint_ = loop_.Now() + kComplainEvery;
-    spdlog::error(
-        "this ledger was empty, but nodes have an earlier pool's objects, or can read none of their disks, "
-        "so nothing is served yet. If that "
-        "pool's ledger still exists, mend --ledger or mount its volume. Otherwise give this ledger to every "
-        "meta server of that pool, or run `rangewell init --replace` to give its objects up");
-  }
   self->set_leaving(leaving_);
   if ((leaving_ || make_way) && !OwnsShards(next)) {
     if (leaving_) next.add_stopped(id_);
@@ -614,7 +492,6 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
 }
 
 void Membership::AssignShards(wire::PoolMap& next) const {
-  if (!next.settled()) return;
   for (int index = 0; index < next.shards_size(); ++index) {
     wire::PoolMap::Shard& shard = *next.mutable_shards(index);
     auto released = released_.find(index);

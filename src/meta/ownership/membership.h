@@ -4,6 +4,8 @@
 // right in it does so by compare-and-swap. A shard changes hands in only two ways: its owner releases it, or
 // its owner is expelled, in a transaction that holds only if the owner has not renewed for kTakeoverWait.
 // So a server that cannot serve must see to it that one of the two happens.
+//
+// A server that cannot trust its ledger is *halted*. It then acts as if the ledger did not answer.
 #pragma once
 
 #include <deque>
@@ -18,8 +20,7 @@
 #include "ledger/ledger.h"
 #include "meta/config.h"
 #include "meta/ownership/gossip.h"
-#include "meta/ownership/reception.h"
-#include "meta/ownership/restore_watch.h"
+#include "meta/ownership/halt.h"
 #include "meta/ownership/settings.h"
 #include "meta/ownership/steadiness.h"
 #include "meta/ownership/stored_map.h"
@@ -29,14 +30,15 @@ namespace rangewell::meta {
 
 class Membership {
  public:
-  // `on_change` is called when the map, the id or confirmed() may have changed.
+  // `on_change` is called when the map, the id, confirmed() or halted() may have changed.
   Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
              io::Callback on_change);
 
   // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
   uint64_t id() const { return id_; }
+  uint64_t pool_id() const { return pool_id_; }
   const std::string& address() const { return address_; }
-  const wire::PoolMap& map() const { return map_; }
+  const wire::PoolMap& map() const { return map_; }  // The latest that it could trust.
 
   // While confirmed, no other server can have taken the shards that the map gives to this one.
   bool confirmed() const { return loop_.Now() < confirmed_until_; }
@@ -47,16 +49,17 @@ class Membership {
   Time in_touch_since() const;
   // Since when it has been in touch for a lease in all, whatever the gaps, or kLongAgo.
   Time in_touch_for_a_lease_since() const;
-  Time last_confirmed_until() const { return last_confirmed_until_; }  // Under this id or an earlier one.
-  Time distrusted_at() const { return distrusted_at_; }  // When it last found that the ledger had gone back.
 
-  // True once the ledger has been away for longer than an election takes.
+  // True once the ledger has been away for longer than an election takes, and while this server is halted.
   bool ledger_lost() const;
+  bool halted() const { return !halt_.why().empty(); }
+  std::string WhyHalted() const;  // And what to do about it. Empty if it is not.
+  uint32_t next_generation() const { return std::max(halt_.until(), map_.generation().number() + 1); }
+  // Halts every server until a generation of that number, or by default any later one, has begun.
+  void HaltPool(const std::string& finding, uint32_t until = 0);
+  void NoteGeneration(const wire::Generation& seen);  // That of a node's memory or drive.
   // True from when this server wakes from a long pause until it has asked the ledger what happened meanwhile.
   bool waking() const;
-  // For a new tenure, whose log may have forgotten earlier ones.
-  uint64_t least_epoch() const;
-  void NoteEpoch(uint64_t epoch) { latest_epoch_ = std::max(latest_epoch_, epoch); }
   // Since when it has been running without a pause. It is long ago if no node can know more than the ledger.
   Time listening_since() const { return listening_since_; }
   // Whether that pause was too short for an owner on another copy of the ledger to have changed anything.
@@ -67,14 +70,11 @@ class Membership {
   void Release(uint32_t shard, uint64_t assignment);
   // The shard has opened. From then on, a log that is missing has been lost.
   void NoteLogged(uint32_t shard);
-  void ComplainOfLostLogs();
   // A shard's view names no standby, though the map has one. It is said again every second.
   void NoteUnmirrored() { unmirrored_until_ = loop_.Now() + 2 * kHeartbeatInterval; }
 
   // Tries to write it into the map, until the revision that it follows has passed or another is proposed.
   void ProposeQuota(const wire::QuotaCall& call);
-  // Than those that are being restored, after a wipe.
-  bool KnowsLaterQuotas(const NodeInfo& node, const wire::PoolMap& restored) const;
   // Reads the map, unless it has that revision of the quotas, and says whether it has it then.
   void ReadQuotas(uint64_t revision, const std::function<void(bool)>& done);
 
@@ -92,26 +92,17 @@ class Membership {
   bool OwnsShards(const wire::PoolMap& map) const;
   void set_nodes_up(size_t count);
 
-  // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
-  void set_reception(Reception::Count count);
-  size_t nodes_of_pool() const { return reception_.joined + reception_.rivals; }
-  size_t nodes_served() const { return has_served_ ? reception_.joined : 0; }
-  bool saw_pool_begin() const {
-    return has_served_ && map_.settled() && map_.pool_id() == pool_seen_beginning_;
-  }
-  size_t nodes_kept_out() const { return reception_.refusing; }
-  bool disowned() const { return reception_.disowned(); }
-  // Until the nodes have borne it out, its ledger may be an old one.
+  // Until a node has come, nothing would show that its ledger has gone back.
   bool unproven() const { return !proven_; }
   static constexpr char kUnproven[] =
-      "no node has come to the key's meta server: start one, or check that server's --ledger";
+      "no node has come to the key's meta server: start one, or check that server's --pool-id";
 
   // Of a node that has been heard from.
   void NoteNode(const wire::NodeHeartbeat& heartbeat);
   bool has_had_disks() const { return has_had_disks_ || map_.has_had_disks(); }
 
-  // For when the ledger shows in some other way that this server has been expelled.
-  void StartOver();
+  // The ledger, at that revision, has turned down a write that this member had the right to make.
+  void Refused(uint64_t revision);
   void PollNow();
   // `done` is told whether the map now has all that the ledger had at this call.
   void AfterNextPoll(std::function<void(bool read)> done);
@@ -148,15 +139,10 @@ class Membership {
   const Watch* LiveWatchOf(const wire::Member* member) const;
   const Watch* SilentWatchOf(const wire::Member& member) const;
   void Polled(const ledger::Page& page, bool lost_writes);
-  void Found(const StoredMap& stored);
-  void Found(const StoredMap& stored, const Identity& pool, Ground ground);
-  bool IsProvisional() const { return !map_.settled() && map_.generation() == 0; }
-  bool AwaitsLedgerOfDisks() const;
-  std::optional<Identity> WipedPool() const;
-  bool NodesVouchForQuotas(const wire::PoolMap& restored) const;
-  void RestoreAfterAWipe(wire::PoolMap& next);
-  bool MaySettle(const wire::PoolMap& next) const;
-  void DistrustLedger();
+  void Follow(const StoredMap& stored, const ledger::Page& page, bool lost_writes);
+  void WriteHalt(const StoredMap& stored, const std::string& why);
+  void Lapse();
+  void StartOver();
   void Adopt(wire::PoolMap map);
   void WatchRenewals(const ledger::Page& page);
   void Fence(uint64_t member, const Watch& watch);
@@ -168,11 +154,10 @@ class Membership {
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
+  const uint64_t pool_id_;
   const std::string address_;
   std::string domain_;
-  std::optional<Duration> to_unix_time_;
   const std::function<bool()> certificate_expired_;
-  const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
   Roster& roster_;
   Gossip gossip_;
@@ -185,43 +170,29 @@ class Membership {
   uint64_t groups_landed_ = 0;
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
-  Reception::Count reception_;
-  Time welcome_since_ = kNever;
-  Time disks_since_ = kNever;  // Nodes have had disks that may be another pool's ever since.
-  uint64_t pool_seen_beginning_ = 0;
-  std::pair<uint64_t, uint64_t> succession_seen_;  // A pool, and the one that an operator put in its place.
+  Halt halt_;
+  std::string halt_told_;  // In the log.
   bool proven_ = false;
-  bool has_served_ = false;
   std::set<uint32_t> logged_;
-  wire::PoolMap last_pool_;  // Of the last that had settled, or that an operator had founded.
   Time listening_since_;
   bool only_dozed_ = false;
-  Time complained_of_logs_ = kLongAgo;
   Time outdone_since_ = kNever;
   Time unmirrored_until_ = kLongAgo;
   Steadiness steadiness_;
-  RestoreWatch restores_;
   Histogram renewal_waits_;
   Time confirmed_since_ = kNever;
   Time in_touch_since_ = kNever;
   std::deque<Time> renewals_sent_;  // The latest that have landed.
-  Time last_confirmed_until_ = kLongAgo;
-  Time distrusted_at_ = kLongAgo;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to assignment.
   bool leaving_ = false;
   io::Callback on_left_;
 
   wire::PoolMap map_;
-  wire::PoolMap last_with_settings_;  // They outlast a wipe.
-  Time quotas_known_at_ = kLongAgo;   // When it last read quotas that were in no doubt.
   std::optional<wire::QuotaCall> proposed_quota_;
-  Time restoring_since_ = kNever;
   DepartureClock departures_;
-  Time pool_first_seen_;
+  Time admissions_seen_ = kNever;  // When the names in the map last changed.
   uint64_t revision_ = 0;
-  uint64_t latest_epoch_ = 0;
-  uint64_t lost_epoch_ = 0;  // As in the PoolMap.
   std::map<uint64_t, Watch> watches_;
   bool has_had_disks_ = false;
 

@@ -8,7 +8,7 @@
 namespace rangewell::meta {
 
 void Polls::Adopt(uint32_t shard, const wire::View& view, uint64_t self) {
-  if (shard >= kMaxShards || stopped_) return;
+  if (shard >= kMaxShards || generation_ < least_generation_) return;
   if (shard >= views_.size()) views_.resize(shard + 1);
   Known& known = views_[shard];
   const auto order = [](const wire::Position& id) { return std::tuple(id.epoch(), id.term(), id.index()); };
@@ -18,14 +18,15 @@ void Polls::Adopt(uint32_t shard, const wire::View& view, uint64_t self) {
            view.size() - MembersToClose(view) + 1};
 }
 
-void Polls::FollowPool(uint64_t pool_id) {
-  if (pool_id == 0 || std::exchange(pool_id_, pool_id) == pool_id) return;
+void Polls::FollowGeneration(const wire::Generation& generation) {
+  if (std::exchange(generation_, generation.number()) == generation.number()) return;
   views_.clear();
   shards_.clear();
 }
 
-void Polls::Stop() {
-  stopped_ = true;
+void Polls::StopBefore(uint32_t number) {
+  least_generation_ = std::max(least_generation_, number);
+  if (generation_ >= least_generation_) return;
   views_.clear();
   shards_.clear();
 }

@@ -21,9 +21,9 @@ class Polls {
   // From now on it renews no lease under an earlier view. `self` is this server's id as a member.
   void Adopt(uint32_t shard, const wire::View& view, uint64_t self);
   uint64_t EpochOf(uint32_t shard) const { return shard < views_.size() ? views_[shard].id.epoch() : 0; }
-  uint64_t pool_id() const { return pool_id_; }
-  void FollowPool(uint64_t pool_id);
-  void Stop();  // For good.
+  // It renews leases only of the latest generation that it has seen, and of none before `number`.
+  void FollowGeneration(const wire::Generation& generation);
+  void StopBefore(uint32_t number);
 
   // A node has said that a lease of its is overdue.
   void NoteOverdue();
@@ -52,8 +52,8 @@ class Polls {
 
   io::Loop& loop_;
   Roster& roster_;
-  uint64_t pool_id_ = 0;
-  bool stopped_ = false;
+  uint32_t generation_ = 0;
+  uint32_t least_generation_ = 0;
   std::vector<Known> views_;  // By shard.
   // These four are of the latest poll.
   uint64_t number_ = 0;

@@ -66,8 +66,6 @@ void CopyQuotas(const Settings& from, Settings& to) {
   }
 }
 
-bool QuotasAreInDoubt(const wire::PoolMap& map) { return map.restored_from() != 0 || map.settings_lost(); }
-
 void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes, uint64_t least_revision) {
   Settings& settings = *map.mutable_settings();
   settings.set_quotas_revision(std::max(settings.quotas_revision() + 1, least_revision));
@@ -80,56 +78,12 @@ void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes,
   if (bytes == 0) quotas.erase(name_space);
   settings.clear_quotas();
   for (auto& [name, quota] : quotas) *settings.add_quotas() = std::move(quota);
-  if (!QuotasAreInDoubt(map)) return;
-  auto& since = *settings.mutable_set_since();
-  const auto earlier = std::ranges::find(since, name_space, &Settings::Quota::name_space);
-  if (earlier != since.end()) since.erase(earlier);
-  Settings::Quota& noted = *since.Add();
-  noted.set_name_space(name_space);
-  noted.set_bytes(bytes);
-  // The settings may never be restored, and the map must not grow for ever.
-  if (map.restored_from() == 0 && since.size() > int{kMaxQuotas}) since.erase(since.begin());
 }
 
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
   *map.mutable_settings() = earlier.settings();
   *map.mutable_departed() = earlier.departed();
   map.mutable_departed()->MergeFrom(earlier.members());
-}
-
-bool LacksSettingsOf(const wire::PoolMap& map, const wire::PoolMap& known) {
-  if (!known.has_settings()) return false;
-  if (!map.has_settings()) return true;
-  const bool outdated = map.restored_from() != 0 && known.settings().quotas_revision() >= map.restored_from();
-  return (map.settings_lost() || outdated) &&
-         (map.pool_id() == known.pool_id() ? map.founding() != known.founding() : !map.settled());
-}
-
-void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known) {
-  const wire::PoolMap since = map;
-  InheritSettings(map, known);
-  map.set_settings_lost(false);
-  map.set_restored_from(known.settings().quotas_revision() + 1);
-  Settings& settings = *map.mutable_settings();
-  settings.clear_set_since();
-  settings.set_quotas_revision(std::max(settings.quotas_revision(), since.settings().quotas_revision()));
-  for (const auto& quota : since.settings().set_since()) SetQuota(map, quota.name_space(), quota.bytes());
-  if (since.restored_from() == 0) {
-    for (const auto& quota : since.settings().quotas()) SetQuota(map, quota.name_space(), quota.bytes());
-  }
-  for (const wire::Member& member : since.members()) TakeDepartedPlace(map, member);
-}
-
-void RestoreQuotas(wire::PoolMap& map, const Settings& quotas) {
-  if (map.restored_from() == 0 || quotas.quotas_revision() < map.restored_from()) return;
-  wire::PoolMap known = map;
-  CopyQuotas(quotas, *known.mutable_settings());
-  RestoreSettings(map, known);
-}
-
-void EndRestoring(wire::PoolMap& map) {
-  map.clear_restored_from();
-  map.mutable_settings()->clear_set_since();
 }
 
 void NoteDeparture(wire::PoolMap& map, const wire::Member& member) { *map.add_departed() = member; }

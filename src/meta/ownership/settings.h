@@ -30,19 +30,9 @@ uint64_t QuotaOf(const wire::PoolMap& map, std::string_view name_space);
 void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes, uint64_t least_revision = 0);
 // With their revision. They may be a peer's.
 void CopyQuotas(const wire::PoolMap::Settings& from, wire::PoolMap::Settings& to);
-bool QuotasAreInDoubt(const wire::PoolMap& map);  // After a wipe, a server may yet bring others.
 
-// For a pool that replaces `earlier`, whose servers keep their say.
+// For a generation that follows `earlier`, whose servers keep their say.
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier);
-
-// Whether `map` has lost, in a wipe, the settings of the `known` one. Whoever joined it first may have
-// started since and know none, or have been paused and know old ones.
-bool LacksSettingsOf(const wire::PoolMap& map, const wire::PoolMap& known);
-// Quotas that have been set since stay as they are.
-void RestoreSettings(wire::PoolMap& map, const wire::PoolMap& known);
-// The same for those that a node has given back, if they are later than the restored ones.
-void RestoreQuotas(wire::PoolMap& map, const wire::PoolMap::Settings& quotas);
-void EndRestoring(wire::PoolMap& map);  // Once every server has had its say.
 
 void NoteDeparture(wire::PoolMap& map, const wire::PoolMap::Member& member);
 void TakeDepartedPlace(wire::PoolMap& map, const wire::PoolMap::Member& newcomer);

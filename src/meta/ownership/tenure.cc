@@ -1,18 +1,16 @@
 #include "meta/ownership/tenure.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <utility>
+
+#include "wire/generation.h"
 
 namespace rangewell::meta {
 namespace {
 
 constexpr size_t kWitnesses = 3;
-// Just after a wipe, nodes hang up on this server while one that has not noticed it is still confirmed. They
-// may be the only ones with the latest mark. Those that stay connected are enrolled only at their next
-// heartbeat.
-constexpr Duration kRedialTime = 2 * kHeartbeatInterval;
 constexpr Duration kLookAgainAfter = 50ms;
 
 bool IsOnlyFromDisk(const wire::ShardReport& report) {
@@ -21,10 +19,6 @@ bool IsOnlyFromDisk(const wire::ShardReport& report) {
 
 Stamp MemorySyncedOf(const wire::ShardReport& report) {
   return wire::StampOf(report.has_memory_synced() ? report.memory_synced() : report.synced());
-}
-
-bool HoldsAllSinceOusted(const wire::ShardReport& report) {
-  return report.hold().ousted() && report.hold().before() > MemorySyncedOf(report).epoch;
 }
 
 }  // namespace
@@ -43,12 +37,12 @@ Tenure::Tenure(Services& services, uint32_t shard, uint64_t least_epoch, io::Cal
 }
 
 void Tenure::LogRead(LogReader::Found found, uint64_t least_epoch) {
+  const wire::PoolMap& map = services_.membership.map();
+  if (!found && map.shards(static_cast<int>(shard())).logged())
+    return services_.membership.HaltPool(fmt::format("the log of shard {} is missing or damaged", shard()));
   found_ = std::move(found);
-  found_.damaged |= !found_.log && services_.membership.map().shards(static_cast<int>(shard())).logged();
-  const uint64_t logged = found_.log ? found_.log->position().epoch() : 0;
-  log_.SetEpoch(std::max(
-      {least_epoch, services_.membership.least_epoch(), logged + 1, services_.polls.EpochOf(shard()) + 1}));
-  services_.membership.NoteEpoch(epoch());
+  const uint64_t logged = found_ ? found_->position().epoch() : wire::StartOf(map.generation()).epoch;
+  log_.SetEpoch(std::max({least_epoch, logged + 1, services_.polls.EpochOf(shard()) + 1}));
   phase_ = Phase::kAttaching;
   AdvanceSoon();
 }
@@ -73,7 +67,6 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   Attachment& attachment = attachments_[node.id];
   if (report.term() != term() || attachment.state == Attachment::kDetached) return true;
   const auto label = report.has_label() ? std::optional(wire::StampOf(report.label())) : std::nullopt;
-  const auto hold = report.has_hold() ? std::optional(report.hold()) : std::nullopt;
   switch (report.kind()) {
     case wire::ShardReport::SUPERSEDED:
       return false;
@@ -88,8 +81,6 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.from_disk = report.from_disk();
       if (report.has_memory_synced()) attachment.memory_synced = wire::StampOf(report.memory_synced());
       attachment.label = label;
-      attachment.hold = hold;
-      attachment.knows_gaps = report.knows_gaps();
       attachment.empty = report.empty();
       attachment.emptied_in = report.emptied_in();
       if (phase_ == Phase::kAttaching) {
@@ -97,15 +88,11 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
         break;
       }
       if (!log_.draft().Contains(report.mark())) return false;
-      // A hold covers only what was put in earlier epochs.
-      if (report.mark().position().term() == term() && MustHold(node, report)) return false;
       Admit(node, report);
       services_.heartbeat_soon(node.id);
       break;
     default:
       attachment.label = label;
-      if (hold && !attachment.hold) attachment.emptied_in = epoch();
-      attachment.hold = hold;
       attachment.emptied_in = std::max(attachment.emptied_in, report.emptied_in());
       attachment.mark_held = report.mark_held();
       attachment.leased = attachment.state >= Attachment::kReported && report.view_held() != 0;
@@ -116,15 +103,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   return true;
 }
 
-bool Tenure::MustHold(const NodeInfo& node, const wire::ShardReport& report) const {
-  return !report.empty() && !IsOnlyFromDisk(report) && !HoldsAllSinceOusted(report) &&
-         views_.WasOusted(node, MemorySyncedOf(report));
-}
-
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
-  views_.NoteMark(node.id, report.mark());
-  gaps_.NoteMark(node.incarnation(), report.mark());
-  if (report.changed_elsewhere()) gaps_.DoubtEarlierEpochs();
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
   if (IsOnlyFromDisk(report)) {
@@ -135,11 +114,7 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
     if (was_silent) NoteKnown(node.id);
     return;
   }
-  if (HoldsAllSinceOusted(report)) return;
-  Attachment& attachment = attachments_[node.id];
-  attachment.ousted = MustHold(node, report);
-  if (attachment.ousted || !views_.IsOnRoster(node, MemorySyncedOf(report)))
-    attachment.state = Attachment::kToReset;
+  if (!views_.IsOnRoster(node, MemorySyncedOf(report))) attachments_[node.id].state = Attachment::kToReset;
 }
 
 void Tenure::NoteKnown(NodeId node) {
@@ -189,7 +164,8 @@ void Tenure::Advance() {
   advance_at_ = kNever;
   if (!services_.membership.confirmed() || phase_ == Phase::kReading) return;
   if (!open()) attachments_.Prompt(Attachment::kDetached);
-  if (phase_ == Phase::kAttaching && HeardEveryone()) JudgeLog();
+  if (phase_ == Phase::kAttaching && HeardEveryone()) TakeOver();
+  if (services_.membership.halted()) return;
   if (log_.needs_an_entry() && attachments_.CountFrom(Attachment::kReported) > 0) log_.Amend();
   if (log_.awaits_witnesses()) GatherWitnesses();
   if (open()) checkpoints_.Advance();
@@ -198,7 +174,7 @@ void Tenure::Advance() {
   AdvanceSoon(waiting ? kLookAgainAfter : kHeartbeatInterval);
 }
 
-// A server to which no node has come may have the wrong ledger.
+// A server to which no node has come may have an old ledger.
 bool Tenure::HeardEveryone() const {
   return attachments_.AllAre(Attachment::kReported) && !services_.membership.unproven();
 }
@@ -213,41 +189,16 @@ bool Tenure::IsWholeFor(const Index* index, const LogState& log) const {
              0;
 }
 
-// Whether each node that has followed another history is still a member here, so that changes have waited for
-// it.
-bool Tenure::HasAwaitedLostMarks(const LogState& log) const {
-  return std::ranges::all_of(reports_, [&](const auto& report) {
-    const NodeList::Member run{report.first, services_.roster[report.first].incarnation()};
-    return log.Has(report.second.mark().position()) ||
-           std::ranges::any_of(log.head.views(), [&](const wire::View& view) {
-             return std::ranges::binary_search(log.Nodes(view.members()), run);
-           });
-  });
-}
-
-// Whether the ledger has been restored since the log was written, and a node that could know better is
-// missing.
-bool Tenure::MayBeBehind(const LogState& log) const {
-  if (!found_.log || log.head.restores() >= services_.membership.map().restores()) return false;
-  const auto reported = [&](const NodeList::Member& run) {
-    return reports_.contains(run.node) && services_.roster[run.node].incarnation() == run.incarnation;
-  };
-  return LatestMembersOf(log).empty() || !std::ranges::all_of(log.head.views(), [&](const wire::View& view) {
-           return view.members() != 0 && std::ranges::all_of(log.Nodes(view.members()), reported);
-         });
-}
-
-void Tenure::JudgeLog() {
-  LogState log = found_.log.value_or(LogState());
-  std::vector<const wire::Mark*> marks;
-  for (const auto& [node, report] : reports_) marks.push_back(&report.mark());
-  // Not if another owner has repaired the log already.
-  if (own_mark_ && LogState::Of(*own_mark_).Has(log.position())) marks.push_back(own_mark_.get());
-  const bool trusted =
-      !found_.damaged && !MayBeBehind(log) &&
-      std::ranges::all_of(marks, [&](const wire::Mark* mark) { return log.Contains(*mark); });
+void Tenure::TakeOver() {
+  LogState log = found_ ? *found_ : LogState::FirstOf(services_.membership.map().generation());
+  for (const auto& [node, report] : reports_) {
+    if (log.Contains(report.mark())) continue;
+    return services_.membership.HaltPool(
+        fmt::format("the log of shard {} lacks entries that the node {} has seen", shard(),
+                    services_.roster[node].address()));
+  }
   const std::shared_ptr<Index>& earlier = services_.standby.IndexOf(shard());
-  const bool warm = trusted && IsWholeFor(earlier.get(), log);
+  const bool warm = IsWholeFor(earlier.get(), log);
 
   // Nodes that know better than the log get time to dial. But an owner that has only just fed this server
   // had given them that time, and they are its members.
@@ -262,35 +213,24 @@ void Tenure::JudgeLog() {
                                       : services_.standby.FedAt(shard()) > listening_since) &&
                         !log.head.views().empty() && all_reported(*log.head.views().rbegin());
   if (!informed && services_.loop.Now() < listening_since + kGatherNodesFor) return;
-  if (!trusted && services_.loop.Now() < began_ + kRedialTime) return;
 
   index_ = warm ? earlier : std::make_shared<Index>();
   index_->terms = {warm ? log.position().term() : 0, term()};
   index_->own = true;
   services_.feed.Offer(shard(), index_, term());
-  services_.stats.cold_takeovers += found_.log && !warm ? 1 : 0;
-  wire::RecentTombstones recalled;
-  if (!trusted) {
-    services_.membership.ComplainOfLostLogs();
-    ++services_.stats.log_repairs;
-    if (found_.damaged) log.RaiseBase(log.floor());
-    OpenGaps(log, marks, epoch(), HasAwaitedLostMarks(log), own_mark_.get());
-    recalled = log.Repair(marks, epoch());
-  }
+  services_.stats.cold_takeovers += found_ && !warm ? 1 : 0;
 
-  log.head.set_restores(services_.membership.map().restores());
   phase_ = Phase::kOpening;
   log_.Begin(std::move(log), [this] {
     phase_ = Phase::kOpen;
     services_.membership.NoteLogged(shard());
   });
-  tombstones_.Load(found_.leftovers || !trusted, [this] { attachments_.Prompt(Attachment::kReported); });
-  tombstones_.LogAgain(recalled);
+  tombstones_.Load(/*leftovers=*/!found_ && services_.membership.map().generation().number() > 0,
+                   [this] { attachments_.Prompt(Attachment::kReported); });
   views_.Begin();
   for (const auto& [node, report] : std::exchange(reports_, {})) Admit(services_.roster[node], report);
   attachments_.Prompt(Attachment::kToReset);
   found_ = {};
-  own_mark_.reset();
 }
 
 void Tenure::EntryLanded() {

@@ -2,13 +2,13 @@
 // nodes and its log, and not its keys.
 //
 // The new owner reads the log, attaches every node that has dialed it, and compares their marks with the
-// log. It then logs its epoch, gives all those nodes the new mark, and only then opens the shard.
+// log. If the log has lost anything, it halts the pool. Otherwise it logs its epoch, gives all those nodes
+// the new mark, and only then opens the shard.
 #pragma once
 
 #include <map>
 #include <optional>
 
-#include "meta/log/gaps.h"
 #include "meta/ownership/checkpoints.h"
 #include "meta/ownership/views.h"
 
@@ -24,7 +24,8 @@ class Tenure {
   uint64_t epoch() const { return log_.epoch(); }
   uint64_t term() const { return log_.term(); }
   bool open() const { return phase_ == Phase::kOpen; }
-  // Null until the log has been judged. The index is then empty, unless the log vouches for an earlier one.
+  // Null until the nodes have borne the log out. The index is then empty, unless the log vouches for an
+  // earlier one.
   const std::shared_ptr<Index>& index() const { return index_; }
 
   Attachments& attachments() { return attachments_; }
@@ -54,10 +55,7 @@ class Tenure {
   void Advance();
   bool HeardEveryone() const;
   bool IsWholeFor(const Index* index, const LogState& log) const;
-  bool HasAwaitedLostMarks(const LogState& log) const;
-  bool MayBeBehind(const LogState& log) const;
-  bool MustHold(const NodeInfo& node, const wire::ShardReport& report) const;
-  void JudgeLog();
+  void TakeOver();
   void Admit(const NodeInfo& node, const wire::ShardReport& report);
   void NoteKnown(NodeId node);
   void EntryLanded();
@@ -65,18 +63,15 @@ class Tenure {
 
   Services& services_;
   io::Callback on_places_changed_;
-  const Time began_ = services_.loop.Now();
   Phase phase_ = Phase::kReading;
   ShardLog log_;
   Tombstones tombstones_{services_, log_, [this] { return views_.MembersWereSynced(); }};
   Attachments attachments_{services_, log_, tombstones_};
   Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
   Checkpoints checkpoints_{services_, log_, attachments_, views_};
-  Gaps gaps_{log_};
   std::shared_ptr<Index> index_;
 
-  // These three last until the log has been judged.
-  OwnMarks::MarkPtr own_mark_ = services_.own_marks.Of(log_.shard());
+  // These two last until the nodes have borne the log out.
   LogReader::Found found_;
   std::map<NodeId, wire::ShardReport> reports_;
 

@@ -5,10 +5,9 @@
 #include <utility>
 
 #include "base/ids.h"
-#include "meta/log/past.h"
 #include "meta/ownership/absences.h"
 #include "wire/absent_nodes.h"
-#include "wire/marks.h"
+#include "wire/generation.h"
 
 namespace rangewell::meta {
 namespace {
@@ -17,7 +16,6 @@ namespace {
 constexpr Duration kPausePerView = 25ms;
 constexpr int kViewsWithoutPause = 4;
 constexpr Duration kLogProgressEvery = 1min;
-constexpr uint32_t kSpareAddresses = 16;   // Beyond those that can close a view.
 constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
 
 // False if some cannot be named.
@@ -41,19 +39,6 @@ void RemoveRunsFromViews(LogState& log, NodeLists& lists,
 
 void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
   RemoveRunsFromViews(log, lists, [&](const NodeList::Member& member) { return chosen(member.node); });
-}
-
-// Whether the run is in an absence that leaves it tombstones, or in the last view that has its node.
-bool IsLatestRun(const LogState& log, NodeList::Member run) {
-  for (const auto& absence : log.head.absences()) {
-    if (!absence.forgotten() && std::ranges::binary_search(log.Nodes(absence.nodes()), run)) return true;
-  }
-  for (const wire::View& view : std::views::reverse(log.head.views())) {
-    const NodeList::Members& members = log.Nodes(view.members());
-    if (std::ranges::binary_search(members, run.node, {}, &NodeList::Member::node))
-      return std::ranges::binary_search(members, run);
-  }
-  return false;
 }
 
 }  // namespace
@@ -104,26 +89,6 @@ void Views::Changed() {
 
 bool Views::IsAmongUnnamed(Stamp synced) const {
   return log_.draft().HasUnnamed() && synced >= wire::StampOf(log_.draft().head.unnamed_from());
-}
-
-bool Views::WasOusted(const NodeInfo& node, Stamp synced) const {
-  const LogState& log = log_.draft();
-  if (IsOusted(log.head, node.incarnation())) return true;
-  // A log that has been repaired since its last lease may be a backup, which names the run before it.
-  if (IsAmongUnnamed(synced) && synced.epoch < log.head.trusted_from()) return false;
-  return PlaceOf(node.id) != kStranger && places_[node.id].incarnation != node.incarnation() &&
-         !IsLatestRun(log, {node.id, node.incarnation()});
-}
-
-// A run that the log also names in another seat has moved there with its memory.
-void Views::OustEarlierRuns(const NodeList::Members& members, wire::LogHead& head) const {
-  for (const NodeList::Member& member : members) {
-    if (PlaceOf(member.node) == kStranger) continue;
-    const Incarnation earlier = places_[member.node].incarnation;
-    if (earlier != member.incarnation && std::ranges::count(places_, earlier, &Listed::incarnation) == 1)
-      Oust(head, earlier);
-  }
-  for (const NodeList::Member& member : members) Reinstate(head, member.incarnation);
 }
 
 // One that the draft has struck off will soon get no tombstones.
@@ -202,12 +167,9 @@ bool Views::Propose() {
   EndAbsences(log, services_.lists, [&](NodeId node) {
     return std::ranges::binary_search(members, node, {}, &NodeList::Member::node);
   });
-  OustEarlierRuns(members, log.head);
   wire::View& view = *log.head.add_views();
   *view.mutable_id() = log.position();
   view.set_size(static_cast<uint32_t>(members.size()));
-  for (const NodeList::Member& member : members)
-    view.set_sum_of_runs(view.sum_of_runs() + member.incarnation);
   view.set_members(log.Keep(services_.lists.Make(std::move(members))));
   view.set_outage_limit_s(outage_limit);
   wire::View::Server& self = *view.add_servers();
@@ -258,33 +220,6 @@ bool Views::HasLeft(const wire::View::Server& server, const wire::View& view) co
          std::ranges::count(services_.membership.map().stopped(), server.id()) > 0;
 }
 
-void Views::NoteMark(NodeId node, const wire::Mark& mark) {
-  const uint64_t address = StableHash(services_.roster[node].address());
-  for (int i = 0; i < log_.draft().head.views_size(); ++i) {
-    const wire::View& view = log_.draft().head.views(i);
-    if (view.members() != 0 || !wire::ShowsMembership(mark, wire::TagOf(view))) continue;
-    self_named_[wire::TagOf(view)].insert(node);
-    // For a later owner, since the node may lose its mark before the view has closed.
-    if (!view.servers().empty() && std::ranges::count(view.addresses(), address) == 0 &&
-        std::cmp_less(view.addresses_size(), MembersToClose(view) + kSpareAddresses))
-      log_.Amend().head.mutable_views(i)->add_addresses(address);
-  }
-}
-
-// Of a view without a list: the addresses of members at which no node can still have a lease under it.
-size_t Views::CountAddressesMovedOn(const wire::View& view, const std::function<bool(NodeId)>& moved_on) {
-  std::map<uint64_t, bool> by_address;
-  for (const NodeInfo& node : services_.roster.nodes()) {
-    const uint64_t address = StableHash(node.address());
-    if (std::ranges::count(view.addresses(), address) == 0) continue;
-    by_address.try_emplace(address, true).first->second &=
-        moved_on(node.id) && (node.displaced || node.reach == NodeInfo::kReached);
-  }
-  // A member may be running still, where only another server hears it.
-  return services_.roster.StrangerHeardElsewhere() ? 0
-                                                   : std::ranges::count(std::views::values(by_address), true);
-}
-
 bool Views::IsClosed(const wire::View& view, Time superseded) {
   if (services_.loop.Now() >= superseded + WithClockMargin(std::chrono::seconds(view.outage_limit_s())) ||
       std::ranges::all_of(view.servers(), [&](const auto& server) { return HasLeft(server, view); }))
@@ -293,11 +228,9 @@ bool Views::IsClosed(const wire::View& view, Time superseded) {
     return IsBefore(view, attachments_[node].view_held) ||
            services_.roster.IsReplaced(services_.roster[node]);
   };
-  const size_t moved = view.members() != 0 ? std::ranges::count_if(log_.draft().Nodes(view.members()),
-                                                                   moved_on, &NodeList::Member::node)
-                                           : std::ranges::count_if(self_named_[wire::TagOf(view)], moved_on);
-  return moved + view.gone() >= MembersToClose(view) ||
-         (!view.addresses().empty() && CountAddressesMovedOn(view, moved_on) >= MembersToClose(view));
+  const size_t moved =
+      std::ranges::count_if(log_.draft().Nodes(view.members()), moved_on, &NodeList::Member::node);
+  return moved + view.gone() >= MembersToClose(view);
 }
 
 // Whether every lease under the superseded view at that place in the draft has. If not, notes how far it is.
@@ -309,7 +242,7 @@ bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
   if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
   if (closing.closed != kNever) {
     // Few deaths could keep a later owner from closing such a view again. Without servers, it is closed.
-    const bool fragile = view.members() == 0 || view.size() < log_.draft().head.views().rbegin()->size();
+    const bool fragile = view.size() < log_.draft().head.views().rbegin()->size();
     if (fragile && !view.servers().empty()) log_.Amend().head.mutable_views(place)->clear_servers();
     const Time runs_out =
         std::max(closing.closed + kRenewalWait, leaves_any ? last_lease + kLeaseWait : kLongAgo);
@@ -383,10 +316,9 @@ void Views::Retire(const wire::View& current) {
 
     if (IsBefore(view, current.id().index()) && HasRunOut(i, leaves_any, last_lease)) {
       LogState& log = log_.Amend();
-      if (leaves_any)
+      if (view.members() != 0 ? leaves_any : wire::Inherits(services_.membership.map().generation()))
         AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns), Leaving::kSilent);
       closings_.erase(wire::TagOf(view));
-      self_named_.erase(wire::TagOf(view));
       log.head.mutable_views()->DeleteSubrange(i, 1);
       // Their earlier runs are dead, and in an older view would now pass for the latest.
       RemoveRunsFromViews(log, services_.lists, [&](const NodeList::Member& run) {
@@ -414,8 +346,6 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
 }
 
 bool Views::Names(const std::string& address) const {
-  if (address == wire::kLostWitnesses)
-    return !log_.draft().head.gaps().empty() || attachments_.AnyAwaitsOperator();
   if (address == wire::kAbsentNodes)
     return !std::ranges::all_of(log_.draft().head.absences(), &wire::LogHead::Absence::forgotten);
   const auto node_there = [&](const NodeInfo& node) {
@@ -429,11 +359,6 @@ bool Views::Names(const std::string& address) const {
 }
 
 bool Views::Forget(const std::string& address) {
-  if (address == wire::kLostWitnesses) {
-    if (Names(address)) log_.Amend().head.clear_gaps();
-    attachments_.AcceptRisk();
-    return true;
-  }
   const bool absent = address == wire::kAbsentNodes;
   ForgetNodes([&](NodeId node) {
     return absent ? PlaceOf(node) == kAbsent : services_.roster[node].address() == address;
@@ -479,12 +404,6 @@ void Views::ForgetNodes(const std::function<bool(NodeId)>& named) {
 // A node that has been let in as one of them needs their tombstones until it is in a view.
 bool Views::ForgetUnnamed() {
   if (unnamed_ != kAbsent) return true;
-  // So do held replicas, whose nodes are not absent. A node connects anew to have them released.
-  const auto holds = [&](const NodeInfo& node) {
-    return services_.roster.HeardOfLate(node) &&
-           (attachments_[node.id].hold || node.heartbeat.held_shards() > 0);
-  };
-  if (std::ranges::any_of(services_.roster.nodes(), holds)) return true;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
     if (attachments_.StateOf(node) >= Attachment::kReported &&
         (PlaceOf(node) == kStranger || IsForgotten(node)))
@@ -528,11 +447,7 @@ void Views::DropForgotten() {
     if (absence.forgotten()) left = std::max(left.value_or(Stamp()), wire::StampOf(absence.left()));
   }
   if (!left) return;
-  // A pool that no operator ordered may stand in for another, whose disks take a floor that rises for a
-  // change.
-  const bool costs_nothing = wire::IsOrdered(services_.membership.map()) && OthersWereSyncedSince(*left);
-  const bool in_the_way = tombstones_.full() && !tombstones_.AwaitFirstChange();
-  if (*left > log.floor() && !in_the_way && !costs_nothing) return;
+  if (*left > log.floor() && !tombstones_.full() && !OthersWereSyncedSince(*left)) return;
   log_.Amend().RaiseFloor(*left);
   DropForgottenUpToFloor(log_.Amend());
   Changed();

@@ -29,10 +29,9 @@ class Views {
   bool Advance();
 
   Place PlaceOf(NodeId node) const { return node < places_.size() ? places_[node].place : kStranger; }
-  // Of the nodes that a log which could not be trusted may have left out.
+  // Of the nodes of earlier generations, which no log names.
   Place place_of_unnamed() const { return unnamed_; }
   bool IsOnRoster(const NodeInfo& node, Stamp synced) const;
-  bool WasOusted(const NodeInfo& node, Stamp synced) const;  // See meta/log/past.h.
   bool HasResigned(NodeId node) const;  // It is absent, but may have been silent for less than a lease.
   // It is absent, but nothing waits for it, and it drops the shard if it returns.
   bool IsForgotten(NodeId node) const { return node < places_.size() && places_[node].forgotten; }
@@ -41,7 +40,6 @@ class Views {
   bool MembersWereSynced() const;                // In this epoch.
   uint64_t changes() const { return changes_; }  // Of places.
 
-  void NoteMark(NodeId node, const wire::Mark& mark);
   bool Names(const std::string& address) const;  // As a node or a server.
   // An operator has declared whatever ran at that address dead. False if they must ask again.
   bool Forget(const std::string& address);
@@ -66,12 +64,10 @@ class Views {
   void Changed();
   NodeList::Members WantedMembers() const;
   bool IsAmongUnnamed(Stamp synced) const;
-  void OustEarlierRuns(const NodeList::Members& members, wire::LogHead& head) const;
   bool Propose();
   void Announce(const wire::View& current);
   bool IsBefore(const wire::View& view, uint64_t index) const;
   bool HasLeft(const wire::View::Server& server, const wire::View& view) const;
-  size_t CountAddressesMovedOn(const wire::View& view, const std::function<bool(NodeId)>& moved_on);
   bool IsClosed(const wire::View& view, Time superseded);
   bool HasRunOut(int place, bool leaves_any, Time last_lease);
   void Retire(const wire::View& current);
@@ -100,8 +96,7 @@ class Views {
       complete_at_;            // The roster's changes, when the view had just the nodes that are up.
   Time retire_at_ = kLongAgo;  // No view can be retired before then, unless the log changes.
   uint64_t goodbyes_ = 0;      // Those of the server's that have been looked at.
-  std::map<uint64_t, Closing> closings_;                   // By the view's tag, as is the next.
-  std::map<uint64_t, std::set<NodeId>> self_named_;        // Nodes whose marks show that they are members.
+  std::map<uint64_t, Closing> closings_;                   // By the view's tag.
   std::map<std::string, uint64_t> adopted_;                // The index of the latest view, by server.
   std::map<std::string, std::pair<uint64_t, Time>> told_;  // The same, and when.
   std::set<std::string> awaited_servers_;

@@ -35,7 +35,7 @@ wire::Message Quotas::Answer(const wire::QuotaCall& call) {
   const Status valid =
       CheckQuota(call.name_space(), call.bytes() != 0 ? std::optional(call.bytes()) : std::nullopt);
   if (!valid.ok()) return wire::ResponseMessage(wire::INVALID, valid.message());
-  if (membership_.ledger_lost()) return wire::ResponseMessage(wire::NO_LEDGER);
+  if (membership_.ledger_lost()) return wire::ResponseMessage(wire::NO_LEDGER, membership_.WhyHalted());
   if (!membership_.confirmed() || !Enforces(call.name_space()))
     return wire::ResponseMessage(wire::RETRY, "the namespace has no confirmed meta server");
 
@@ -84,7 +84,7 @@ bool Quotas::CopiesMayAdd() const {
 
 void Quotas::NoteHeartbeat(const wire::NodeHeartbeat& heartbeat, bool copies_wait) {
   if (heartbeat.has_disks()) disk_reported_ = loop_.Now();
-  const bool unsettled = copies_wait || heartbeat.held_shards() > 0 || !membership_.confirmed();
+  const bool unsettled = copies_wait || !heartbeat.apart().empty() || !membership_.confirmed();
   const bool after_a_gap = loop_.Now() - kLease > std::exchange(last_heartbeat_, loop_.Now());
   if (heartbeat.has_disks() || after_a_gap || (unsettled && CopiesMayAdd())) disks_mattered_ = loop_.Now();
 }
@@ -94,7 +94,7 @@ bool Quotas::FollowMap() {
   std::map<uint64_t, Account> before = std::exchange(accounts_, {});
   bool changed = false;
   for (const auto& quota : membership_.map().settings().quotas()) {
-    if (!Enforces(quota.name_space()) || membership_.map().restored_from() != 0) continue;
+    if (!Enforces(quota.name_space())) continue;
     const uint64_t mark = MarkOfNamespace(quota.name_space());
     accounts_.insert(before.extract(mark));
     Account& account = accounts_[mark];
@@ -110,10 +110,8 @@ void Quotas::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat)
   const wire::PoolMap& map = membership_.map();
   heartbeat.set_pool_has_disks(CopiesMayAdd());
   heartbeat.set_quotas_revision(map.settings().quotas_revision());
-  heartbeat.set_wants_quotas(membership_.KnowsLaterQuotas(node, map));
   if (!membership_.confirmed()) return;
-  if (!QuotasAreInDoubt(map) && node.heartbeat.has_quotas_revision() &&
-      node.heartbeat.quotas_revision() < map.settings().quotas_revision())
+  if (node.heartbeat.quotas_revision() < map.settings().quotas_revision())
     CopyQuotas(map.settings(), *heartbeat.mutable_all_quotas());
   for (const auto& [mark, account] : accounts_) {
     wire::MetaHeartbeat::QuotaWatch& watch = *heartbeat.add_quotas();

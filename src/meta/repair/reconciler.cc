@@ -18,13 +18,6 @@ constexpr Duration kLongestRetryRound = 5s;
 constexpr Duration kWriterMayAskFor = 1min;
 constexpr size_t kEvictionsRemembered = 256;
 
-// Holds end together, but each node lists what it held only at its next heartbeat.
-bool IsAboutToBeReleased(Tenure& tenure, NodeId node) {
-  const Attachment& attachment = tenure.attachments()[node];
-  return attachment.state == Attachment::kSynced && attachment.hold &&
-         VerdictOn(*attachment.hold, tenure.log().draft(), attachment.risk_accepted) == wire::Hold::RELEASE;
-}
-
 }  // namespace
 
 Reconciler::Reconciler(Catalog& catalog, Retirements& retirements)
@@ -167,8 +160,6 @@ Time Reconciler::FailuresCertainAt(const Entry& entry) const {
   Time certain = all_known ? kLongAgo : catalog_.taken_over() + kGrace;
   for (Incarnation member : entry.replica_set) {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
-    if (node != nullptr && IsAboutToBeReleased(catalog_.tenure(), node->id))
-      certain = std::max(certain, services_.loop.Now() + kHeartbeatInterval);
     // A mirror also knows the inventories of runs that have yet to reach this server.
     if (node == nullptr && entry.inherited && catalog_.UnheardOf(&entry).leased)
       certain = std::max(certain, catalog_.taken_over() + kGrace);

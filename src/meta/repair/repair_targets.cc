@@ -32,17 +32,13 @@ Fit NextFitOn(const NodeInfo& node, uint64_t size, Time now) {
   return node.doubted(now) ? std::max(fit, Fit::kDoubtful) : fit;
 }
 
-bool CouldServe(const Catalog& catalog, const NodeInfo& node, const Entry& entry) {
-  return catalog.attached(node.id) && !catalog.tenure().attachments()[node.id].Holds(entry.origin.stamp);
-}
-
 bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
            const std::vector<NodeInfo*>& beside) {
   const auto same_domain = [&](const NodeInfo* other) {
     return other->heartbeat.domain() == node.heartbeat.domain();
   };
-  return FitOn(node, entry.size, 0) != Fit::kNone && CanTake(node, entry.size) &&
-         CouldServe(catalog, node, entry) && std::ranges::none_of(beside, same_domain);
+  return FitOn(node, entry.size, 0) != Fit::kNone && CanTake(node, entry.size) && catalog.attached(node.id) &&
+         std::ranges::none_of(beside, same_domain);
 }
 
 }  // namespace
@@ -73,7 +69,7 @@ NodeInfo* ChooseRepairTarget(const Catalog& catalog, const Entry& entry, const s
   if (best == Fit::kNone) return nullptr;
   const auto choose = [&](const auto& wanted) {
     const auto allowed = [&](const NodeInfo& node) {
-      return wanted(node) && CouldServe(catalog, node, entry) && node.repairs < kMaxRepairsPerNode;
+      return wanted(node) && catalog.attached(node.id) && node.repairs < kMaxRepairsPerNode;
     };
     const auto chosen = ChooseNodes(services.loop, services.roster, services.membership.map().members_size(),
                                     {.size = size, .count = 1, .beside = beside, .allowed = allowed});

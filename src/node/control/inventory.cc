@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/limits.h"
-#include "node/control/held_replicas.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -40,9 +39,7 @@ void Describe(const Relay::Options& relay, wire::Inventory::Item& item) {
 }
 
 // Until it is prepared, a replica is its writer's, and no owner's concern.
-bool IsListed(Store& store, const Replica& replica) {
-  return replica.stage >= Stage::kPrepared && StandingOf(store, replica) != Holds::kHeld;
-}
+bool IsListed(const Replica& replica) { return replica.stage >= Stage::kPrepared; }
 
 }  // namespace
 
@@ -100,7 +97,7 @@ void InventoryStream::ListReplicas(Store& store, size_t budget, Time now) {
   auto& items = *message_.mutable_inventory()->mutable_items();
   int count = 0;
   const auto add = [&](const Replica& replica) {
-    if (!IsListed(store, replica)) return;
+    if (!IsListed(replica)) return;
     Describe(replica, now, count < items.size() ? items[count] : *items.Add());
     ++count;
   };
@@ -120,7 +117,7 @@ wire::Message AnswerSendItem(Store& store, const std::string& key, const Version
   wire::Message answer;
   wire::Response& response = *answer.mutable_response();
   store.Visit(version, [&](const Replica& replica) {
-    if (IsListed(store, replica) && replica.key() == key) Describe(replica, now, *response.mutable_item());
+    if (IsListed(replica) && replica.key() == key) Describe(replica, now, *response.mutable_item());
   });
   const auto relay = store.relays().Peek(version);
   if (!response.has_item() && relay && relay->options().key == key)
@@ -143,7 +140,7 @@ std::vector<wire::Message> AnswerLookup(Store& store, const wire::Lookup& lookup
 
   std::vector<wire::Message> answers;
   const auto add = [&](const Replica& replica) {
-    if (hashes.contains(replica.key_hash()) && replica.published() && IsListed(store, replica))
+    if (hashes.contains(replica.key_hash()) && replica.published() && IsListed(replica))
       Describe(replica, now, *answers.emplace_back().mutable_response()->mutable_item());
   };
   size_t looked_at = 0;

@@ -8,7 +8,6 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
-#include "node/control/holds.h"
 
 namespace rangewell::node {
 
@@ -36,15 +35,12 @@ class Leases {
     return shards == 0 || now < ends_[ShardOf(key_hash, shards)].load();
   }
 
-  Holds& holds() { return holds_; }  // No lease covers those.
-
  private:
   Time first_end_ = kNever;  // These two belong to the thread that sets them.
   Time sweep_overdue_at_ = kNever;
   std::atomic<Time> all_end_ = kNever;
   std::atomic<size_t> shards_ = 0;
   std::array<std::atomic<Time>, kMaxShards> ends_{};
-  Holds holds_;
 };
 
 }  // namespace rangewell::node

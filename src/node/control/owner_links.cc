@@ -4,12 +4,14 @@
 
 #include <ranges>
 
-#include "node/control/held_replicas.h"
+#include "base/check.h"
+#include "node/control/stocks.h"
+#include "node/restart/earlier_formats.h"
 #include "node/serve/short_requests.h"
 #include "node/store_disk.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
-#include "wire/pool_map.h"
+#include "wire/generation.h"
 
 namespace rangewell::node {
 namespace {
@@ -27,11 +29,6 @@ constexpr Duration kBetweenSweeps = 50ms;
 constexpr int kRestPerRoundTrip = 3;
 constexpr Duration kAnswerOverdueAfter = kHeartbeatInterval + 250ms;
 
-// A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
-// So a heartbeat that is known to be younger cannot be a leftover, and may make the node drop everything.
-constexpr Duration kFreshHeartbeat = 5s;
-static_assert(kFreshHeartbeat + kConfirmedFor < kLease);
-
 wire::Message Padding() {
   wire::Message padding = wire::ResponseMessage(wire::OK);
   padding.mutable_response()->mutable_manifest()->resize(16 * kKiB);  // More than a jumbo frame.
@@ -42,7 +39,6 @@ void CountUnreadDrives(Store& store, size_t missing, wire::NodeHeartbeat& heartb
   const auto logs = store.disk() != nullptr ? store.disk()->tier().logs() : std::vector<storage::DiskLog*>();
   const size_t unread = missing + std::ranges::count_if(logs, &storage::DiskLog::recovering);
   heartbeat.set_unread_drives(static_cast<uint32_t>(unread));
-  heartbeat.set_all_drives_unread(unread > 0 && unread == missing + logs.size());
 }
 
 void SetRoom(wire::Room* message, const Room& room) {
@@ -73,10 +69,10 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
           link->second->channel->Send(report);
       }) {
   store.SetIncarnation(incarnation_);
+  pool_.set_id(config_.pool_id);
   if (store.disk() == nullptr) return;
   const auto labelled = [this](const kept::Control* oldest) {
-    if (oldest == nullptr || oldest->allegiance().pool_id() == allegiance_.pool_id())
-      shards_.NoteLabel(oldest);
+    if (oldest == nullptr || IsIn(*oldest, pool_.generation())) shards_.NoteLabel(oldest);
   };
   const auto in_touch = [this] { return shards_.OldestSync() > loop_.Now() - kHeartbeatInterval; };
   const auto rejoin = [this](const kept::Control& joined) {
@@ -86,22 +82,22 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
     shards_.Rejoin(joined);
     SetLeases();
   };
-  disk_labels_.emplace(loop, *store.disk(),
+  disk_labels_.emplace(loop, *store.disk(), config_.pool_id,
                        DiskLabels::Hooks{[this] { return Save(); }, labelled, in_touch, rejoin});
 }
 
 void OwnerLinks::Resume(kept::Control saved, bool damaged) {
+  RW_CHECK(saved.pool().id() == 0 || saved.pool().id() == pool_.id());
+  ReadEarlierFormat(saved);
   // In another time namespace, a claim could seem to last for years.
   const int64_t latest_claim = (loop_.Now() + kConfirmedFor).time_since_epoch().count();
   for (kept::Shard& shard : *saved.mutable_shards())
     shard.set_claimed_until_ns(std::min(shard.claimed_until_ns(), latest_claim));
   incarnation_ = saved.incarnation();
   started_ = Time(Duration(saved.started_ns()));
-  resumed_ = loop_.Now();
-  allegiance_ = Allegiance(saved.allegiance());
-  former_servers_.emplace(loop_, config_, saved, [this](Time at) {
-    if (resumed_ != kNever) allegiance_.WasAlive(at);
-  });
+  *pool_.mutable_generation() = saved.pool().generation();
+  doubted_ = saved.doubted();
+  quotas_ = saved.all_quotas();
   shards_ = ShardTable(saved, damaged);
   saved.clear_shards();
   kept_ = std::move(saved);
@@ -111,12 +107,17 @@ kept::Control OwnerLinks::Save() const {
   kept::Control saved;
   saved.set_incarnation(incarnation_);
   saved.set_started_ns(started_.time_since_epoch().count());
-  *saved.mutable_allegiance() = allegiance_.Save();
-  saved.mutable_metas()->Assign(config_.metas.begin(), config_.metas.end());
-  if (resumed_ != kNever) *saved.mutable_metas() = kept_.metas();
+  *saved.mutable_pool() = pool_;
+  saved.set_doubted(doubted_);
   shards_.Save(saved);
   if (disk_labels_) saved.set_last_label(std::max(kept_.last_label(), disk_labels_->last_number()));
   saved.set_disk_replicas(store_.stats().disk_replicas);
+  return saved;
+}
+
+kept::Control OwnerLinks::SaveWithQuotas() const {
+  kept::Control saved = Save();
+  *saved.mutable_all_quotas() = quotas_;
   return saved;
 }
 
@@ -125,8 +126,7 @@ void OwnerLinks::Start() {
   SetLeases();
   if (!disk_labels_) return BeginDialing();
   disk_labels_->WhenRecovered([this] {
-    if (resumed_ != kNever) {
-      resumed_ = loop_.Now();
+    if (has_pool()) {
       if (const auto joined = disk_labels_->Resume(Save())) shards_ = ShardTable(*joined, /*damaged=*/true);
     }
     BeginDialing();
@@ -143,7 +143,6 @@ void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
 
 // A node that has no pool yet may have replicas from its drives.
 void OwnerLinks::SetLeases() {
-  store_.leases().holds().Set(shards_.ListHolds());
   store_.leases().Set(disk_labels_ && shards_.size() == 0 ? std::vector{kLongAgo} : shards_.LeaseEnds());
 }
 
@@ -178,11 +177,7 @@ void OwnerLinks::Dial(Link& link) {
   link.channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, config_.credentials, link.address),
       [this, &link](wire::Message& message) { Handle(link, message); },
-      [this, &link](const std::string& why) {
-        if (!link.answered && loop_.Now() < link.channel->last_heard() + kHeartbeatInterval)
-          allegiance_.Stopped(link.address);
-        Closed(link, why);
-      });
+      [this, &link](const std::string& why) { Closed(link, why); });
   link.channel->LimitSilence(kSilenceLimit);
   SendHeartbeat(link);
 }
@@ -197,7 +192,6 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   link.channel.reset();
   link.inventory = {};
   trimmer_.StreamClosed(link.number);
-  if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, /*unreachable=*/false);
   Detach(shards_.StreamClosed(link.number));
   bool configured = std::ranges::count(config_.metas, link.address) > 0;
@@ -214,9 +208,6 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 }
 
 void OwnerLinks::Heartbeat() {
-  if (resumed_ != kNever) MoveIfOnlyStrangersAnswer();
-  resumed_ != kNever ? former_servers_->Ask() : former_servers_.reset();
-  if (choosing_) Choose();
   ReportUses();
   activity_.Tick(loop_.Now());
   for (auto& [address, link] : links_) {
@@ -278,29 +269,17 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_bytes_read(traffic_.bytes_read);
   heartbeat.set_bytes_written(traffic_.bytes_written);
   heartbeat.set_clock_ns(loop_.Now().time_since_epoch().count());
-  heartbeat.set_pool_id(allegiance_.pool_id());
-  heartbeat.set_generation(allegiance_.generation());
-  heartbeat.set_shard_count(static_cast<uint32_t>(shards_.size()));
-  heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()) && !WasMovedTo(link) &&
-                         (resumed_ == kNever || !former_servers_->MayHaveThePool()));
-  heartbeat.set_stranger(allegiance_.IsStrangerTo(link.heartbeat) || WasMovedTo(link));
-  if (const kept::Control* found = disk_labels_ ? disk_labels_->FullestFound() : nullptr) {
-    heartbeat.set_disks_pool_id(found->allegiance().pool_id());
-    heartbeat.set_disks_generation(found->allegiance().generation());
-    heartbeat.set_disks_shard_count(found->shards_size());
-  }
-  if (disk_labels_) heartbeat.set_held_replicas(disk_labels_->held_replicas());
-  heartbeat.set_held_shards(static_cast<uint32_t>(shards_.CountHolds()));
+  heartbeat.set_pool_id(pool_.id());
+  heartbeat.set_control_version(wire::kControlVersion);
+  if (has_pool()) *heartbeat.mutable_generation() = pool_.generation();
+  heartbeat.set_doubted(doubted_);
+  if (has_pool() && link.heartbeat.has_generation() && !IsInGenerationOf(link))
+    *heartbeat.add_apart() = MemoryStock(Save());
   heartbeat.set_blank_drive(false);
   if (disk_labels_) disk_labels_->Describe(heartbeat);
-  if (disk_labels_ && link.answered && link.heartbeat.names_drives()) disk_labels_->NameDrives(heartbeat);
-  heartbeat.set_awaits_drive(disk_labels_ && disk_labels_->AwaitsDrive());
   CountUnreadDrives(store_, config_.missing_drives, heartbeat);
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
-  trimmer_.known_quotas().Fill(heartbeat, link.answered && link.heartbeat.wants_quotas(), loop_.Now());
-  heartbeat.set_choosing(choosing_);
-  heartbeat.set_stance_to(link.told.first);
-  heartbeat.set_stance(link.told.second);
+  heartbeat.set_quotas_revision(quotas_.quotas_revision());
   heartbeat.set_dialed(link.address);
   link.channel->Send(message);
 }
@@ -310,6 +289,12 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   // An owner must hear of a loss before it hears the outcome of any later order.
   ReportLosses();
   if (message.has_meta_heartbeat()) return HandleHeartbeat(link, message.meta_heartbeat());
+  if (link.foreign) return;
+  if (message.has_roll_call()) {
+    wire::Message roll = Roll();
+    roll.set_id(message.id());
+    link.channel->Send(roll);
+  }
   if (message.has_poll()) {
     wire::Message vote;
     *vote.mutable_vote() = shards_.Vote(message.poll());
@@ -334,61 +319,81 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 }
 
 void OwnerLinks::HandleHeartbeat(Link& link, const wire::MetaHeartbeat& heartbeat) {
+  if (!IsOwn(link, heartbeat)) return;
+  const bool is_news =
+      !link.heartbeat.has_generation() || link.heartbeat.generation().id() != heartbeat.generation().id();
   link.heartbeat = heartbeat;
-  if (heartbeat.pool_id() == allegiance_.pool_id()) resumed_ = kNever;
-  allegiance_.Heard(heartbeat, loop_.Now());
-  if (!choosing_) TakeStance(link);
-  if (link.told.second < wire::NodeHeartbeat::REFUSES) {
-    metas_last_listed_ = loop_.Now();
-    for (const std::string& address : heartbeat.metas()) AddLink(address);
-  }
-  if (choosing_ && ReadyToChoose()) Choose();
+  metas_last_listed_ = loop_.Now();
+  for (const std::string& address : heartbeat.metas()) AddLink(address);
   NoteReach(link, heartbeat.unreachable());
-  HandleShards(link);
+  if (heartbeat.has_generation()) FollowGeneration(link);
+  if (IsInGenerationOf(link)) return HandleShards(link);
+  Detach(shards_.StreamClosed(link.number));
+  if (is_news && heartbeat.has_generation()) SendHeartbeat(link);  // With the name of its memory.
 }
 
-// One of the servers that a new node is given may have the wrong ledger, and with a node it would serve. So
-// the node first looks for a pool that has nodes, or hears every server out, for up to one heartbeat's time.
-bool OwnerLinks::ReadyToChoose() const {
-  const auto links = std::views::values(links_);
-  const auto has_nodes = [](const Link& link) {
-    return link.heartbeat.confirmed_for_us() > 0 && link.heartbeat.nodes_served() > 0;
-  };
-  const auto heard = [](const Link& link) { return link.heartbeat.pool_id() != 0; };
-  const auto awaited = [&](const Link& link) { return !heard(link) && link.last_fate.empty(); };
-  return std::ranges::any_of(links, has_nodes) ||
-         (std::ranges::any_of(links, heard) && std::ranges::none_of(links, awaited));
-}
-
-void OwnerLinks::Choose() {
-  choosing_ = false;
-  for (auto& [address, link] : links_) {
-    if (!link.channel) continue;
-    TakeStance(link);
-    SendHeartbeat(link);
+bool OwnerLinks::IsOwn(Link& link, const wire::MetaHeartbeat& heartbeat) const {
+  const bool same_release = heartbeat.control_version() == wire::kControlVersion;
+  const bool own = same_release && heartbeat.pool_id() == pool_.id();
+  if (std::exchange(link.foreign, !own) || own) return own;
+  link.heartbeat.Clear();
+  if (same_release) {
+    spdlog::error("the meta server {} is of the pool {:016x}, and not of {:016x}: check --pool and --pool-id",
+                  link.address, heartbeat.pool_id(), pool_.id());
+  } else {
+    spdlog::error("the meta server {} is of another release, and is ignored", link.address);
   }
+  return false;
 }
 
-void OwnerLinks::TakeStance(Link& link) {
-  const std::pair told(link.heartbeat.pool_id(),
-                       allegiance_.StanceTo(link.heartbeat, IsEmpty(), loop_.Now()));
-  if (std::exchange(link.told, told) == told || told.first == 0) return;
-  if (told.second >= wire::NodeHeartbeat::REFUSES && WasMovedTo(link) && !IsOrdered(link.heartbeat)) {
-    spdlog::error(
-        "this node has kept the memory of a pool that had no meta server at {}, and stays out. If that "
-        "pool's "
-        "servers and ledger are lost, add one of their addresses to --pool, and restart this node. To move "
-        "it "
-        "without its objects, stop it with SIGINT and start it again",
-        link.address);
-  } else if (told.second >= wire::NodeHeartbeat::REFUSES) {
-    spdlog::error(
-        "the meta server {} is of another pool, or has an old copy of the ledger, and is ignored: mend its "
-        "--ledger, or this node's --pool. To "
-        "move this node to that pool, without its objects, stop it with SIGINT and start it again",
-        link.address);
+bool OwnerLinks::IsInGenerationOf(const Link& link) const {
+  return has_pool() && !doubted_ && link.heartbeat.has_generation() &&
+         link.heartbeat.generation().id() == pool_.generation().id();
+}
+
+void OwnerLinks::FollowGeneration(Link& link) {
+  const wire::MetaHeartbeat& server = link.heartbeat;
+  if (server.shard_count() == 0 || server.shard_count() > kMaxShards) return;
+  if (disk_labels_) disk_labels_->TakeAdmissions(server);
+  // A server asks for a shard only once it has seen the generations of this node's drives, and not halted.
+  if (!has_pool() && std::ranges::any_of(server.news(), &wire::ShardNews::term)) JoinPool(server);
+  if (!has_pool() || IsInGenerationOf(link)) return;
+
+  const kept::Control saved = Save();
+  const wire::Stock memory = MemoryStock(saved);
+  const Entry entry = EntryOf(memory, saved, server);
+  if (!wire::Contradicts(memory.generation(), server.generation())) traffic_.stays_out = true;
+  if (entry == Entry::kNotYet) return;
+  for (const auto& [number, other] : by_number_) Detach(shards_.StreamClosed(number));
+  if (entry == Entry::kEmpty) {
+    if (memory.replicas() > 0) spdlog::warn("dropping every object, as an operator has ordered");
+    DropEverything();
+    shards_ = ShardTable(server.shard_count());
+    store_.SetShardCount(shards_.size());
+  } else if (server.generation().id() != pool_.generation().id()) {
+    shards_.Enter(wire::StartOf(server.generation()));
   }
-  SendHeartbeat(link);
+  spdlog::info("entering the pool's generation {}", server.generation().number());
+  *pool_.mutable_generation() = server.generation();
+  traffic_.stays_out = doubted_ = false;
+  if (disk_labels_) disk_labels_->EnterWithMemory(pool_.generation(), entry == Entry::kWithReplicas);
+  SetLeases();
+  RenewLeases();
+}
+
+wire::Stock OwnerLinks::MemoryStock(const kept::Control& saved) const {
+  const StoreStats stats = store_.stats();
+  return StockOf(saved, stats.replicas + stats.unpublished);
+}
+
+wire::Message OwnerLinks::Roll() const {
+  wire::Message message;
+  wire::NodeRoll& roll = *message.mutable_node_roll();
+  if (has_pool()) *roll.mutable_memory() = MemoryStock(Save());
+  shards_.AddTo(roll, loop_.Now());
+  if (disk_labels_) disk_labels_->ListApart(*roll.mutable_drives());
+  *roll.mutable_quotas() = quotas_;
+  return message;
 }
 
 void OwnerLinks::NoteReach(Link& link, bool unreachable) {
@@ -440,17 +445,7 @@ void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
 void OwnerLinks::HandleShards(Link& link) {
   const wire::MetaHeartbeat& heartbeat = link.heartbeat;
   const Time now = loop_.Now();
-  if (std::ranges::any_of(heartbeat.news(), &wire::ShardNews::term)) {
-    const bool own = heartbeat.pool_id() == allegiance_.pool_id();
-    const bool may_join = Time(Duration(heartbeat.node_clock_ns())) > now - kFreshHeartbeat &&
-                          heartbeat.shard_count() > 0 && heartbeat.shard_count() <= kMaxShards;
-    if (link.told.second != wire::NodeHeartbeat::WILLING || !(own || may_join))
-      return Closed(link, "it spoke for another pool, or another copy of the ledger");
-    if (!own) JoinPool(heartbeat);
-  }
-  if (heartbeat.pool_id() != allegiance_.pool_id()) return Detach(shards_.StreamClosed(link.number));
-
-  if (disk_labels_ && disk_labels_->HoldThoseInDoubt(heartbeat)) return;
+  if (heartbeat.all_quotas().quotas_revision() > quotas_.quotas_revision()) quotas_ = heartbeat.all_quotas();
   trimmer_.TakeHeartbeat(link.number, heartbeat);
   ShardTable::Effects effects = shards_.TakeHeartbeat(link.number, heartbeat, now);
   Detach(effects.detached);
@@ -468,45 +463,12 @@ void OwnerLinks::HandleShards(Link& link) {
     }
   }
   JudgeDisks(effects);
-  FollowHolds(effects);
   FollowClock(link);
   for (const uint32_t shard : effects.recovered) store_.ObserveRecovery(shard);
   SetLeases();
   SendReports(std::move(effects.reports));
   if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
     link.channel->Send(*first);
-  if (effects.must_list_again)
-    link.redial->Set(now, [this, &link] { Redial(link, "reconnecting, to have held objects judged"); });
-}
-
-void OwnerLinks::FollowHolds(const ShardTable::Effects& effects) {
-  if (!effects.dropped_before.empty()) {
-    spdlog::warn(
-        "dropping what was held of {} shards, since the pool no longer knows which changes it has missed",
-        effects.dropped_before.size());
-  }
-  for (const auto& [shard, epoch] : effects.dropped_before) {
-    for (const Holding& holding : store_.ListShard(shard)) {
-      if (holding.stage >= Stage::kPrepared && holding.origin.stamp.epoch < epoch)
-        Drop(holding.key, holding.version);
-    }
-  }
-  // No owner would hear of these puts, to finish them.
-  for (const uint32_t shard : effects.newly_held) {
-    for (const Holding& holding : store_.ListShard(shard)) {
-      if (holding.stage == Stage::kPrepared && holding.origin.stamp.epoch < shards_.ListHolds()[shard].before)
-        Drop(holding.key, holding.version);
-    }
-  }
-  shards_.EndEmptyHolds([&](uint32_t shard, uint64_t epoch, Version& from) {
-    return MayHaveOlder(store_, shard, epoch, from, kReplicasPerSweep);
-  });
-  if (!effects.newly_held.empty() && shards_.CountHolds() > 0) {
-    spdlog::warn(
-        "holding the objects of {} shards, since the ledger may have lost their removes. See `rangewell "
-        "status`",
-        shards_.CountHolds());
-  }
 }
 
 void OwnerLinks::JudgeDisks(const ShardTable::Effects& effects) {
@@ -569,28 +531,11 @@ void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> 
 }
 
 void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
-  if (allegiance_.pool_id() != 0) {
-    spdlog::warn(IsEmpty()
-                     ? "a new pool has taken the place of this node's"
-                     : "an operator has founded a new pool in place of this node's: dropping every object");
-    DropEverything();
-  }
-  allegiance_.Join(heartbeat, loop_.Now());
+  *pool_.mutable_generation() = heartbeat.generation();
   const auto inherited =
-      disk_labels_ ? disk_labels_->Inherit(allegiance_.Save(), static_cast<int>(heartbeat.shard_count()))
-                   : std::nullopt;
+      disk_labels_ ? disk_labels_->Inherit(pool_, static_cast<int>(heartbeat.shard_count())) : std::nullopt;
   shards_ = inherited ? ShardTable(*inherited, /*damaged=*/false) : ShardTable(heartbeat.shard_count());
   store_.SetShardCount(shards_.size());
-  Choose();
-}
-
-bool OwnerLinks::WasMovedTo(const Link& link) const {
-  return resumed_ != kNever && former_servers_->AreUnrelatedTo(link.heartbeat);
-}
-
-bool OwnerLinks::IsEmpty() const {
-  const StoreStats stats = store_.stats();
-  return stats.replicas + stats.unpublished == 0;
 }
 
 void OwnerLinks::DropEverything() {
@@ -600,26 +545,6 @@ void OwnerLinks::DropEverything() {
   prepared_.clear();
   traffic_.abandoned_replicas += traffic_.kept_replicas.exchange(0);
   traffic_.kept_bytes = 0;
-  resumed_ = kNever;
-}
-
-// A restart with another --pool is how an operator moves a node. But a server that does not answer may be of
-// its own pool, and the one that does may have the wrong ledger, or an empty one.
-void OwnerLinks::MoveIfOnlyStrangersAnswer() {
-  const auto is_stranger = [&](const std::string& address) {
-    const Link& link = links_.at(address);
-    return link.channel && link.told.second == wire::NodeHeartbeat::REFUSES &&
-           (IsOrdered(link.heartbeat) || (link.heartbeat.nodes_served() > 0 && IsEmpty()));
-  };
-  const size_t strangers = std::ranges::count_if(config_.metas, is_stranger);
-  const Duration patience = strangers == config_.metas.size() ? kLease : kForgetMetaAfter;
-  strangers_since_ = strangers > 0 ? std::min(strangers_since_, loop_.Now()) : kNever;
-  if (loop_.Now() - patience < strangers_since_) return;
-  spdlog::warn("the objects that this node kept are of another pool than its --pool: dropping them all");
-  DropEverything();
-  allegiance_ = {};
-  shards_ = ShardTable();
-  Choose();
 }
 
 void OwnerLinks::Stop(Farewell farewell) {
@@ -715,8 +640,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
 // Readers that cannot reach the owner ask its standby.
 void OwnerLinks::TellOtherServers(const Link& owner, const std::string& key, const Version& version) {
   for (auto& [address, link] : links_) {
-    if (&link != &owner && link.answered && link.heartbeat.clock_ns() != 0 &&
-        link.heartbeat.pool_id() == allegiance_.pool_id())
+    if (&link != &owner && link.answered && link.heartbeat.clock_ns() != 0 && IsInGenerationOf(link))
       Respond(link, 0, AnswerSendItem(store_, key, version, loop_.Now()));
   }
 }

@@ -6,8 +6,6 @@
 
 #include "node/activity.h"
 #include "node/config.h"
-#include "node/control/allegiance.h"
-#include "node/control/former_servers.h"
 #include "node/control/inventory.h"
 #include "node/control/shard_table.h"
 #include "node/control/trimmer.h"
@@ -32,14 +30,15 @@ class OwnerLinks {
   OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
 
   // It dials nobody until Start, before which it may take the place of the process before this one.
-  void Resume(kept::Control saved, bool damaged);
-  void RecoverDisks();  // On any thread, and always before Start.
+  void Resume(kept::Control saved, bool damaged);  // It is of this pool, or of none.
+  void RecoverDisks();                             // On any thread, and always before Start.
   void Start();
   // Gives up its leases, and closes its streams.
   enum class Farewell { kForGood, kRestarting, kLeavingDisks };
   void Stop(Farewell farewell);
   void CloseDisks(std::function<void(bool)> done);  // As DiskLabels::Close.
   kept::Control Save() const;
+  kept::Control SaveWithQuotas() const;
   bool has_pool() const { return shards_.size() > 0; }
 
   void ReportLosses() { SendLosses(); }
@@ -65,8 +64,8 @@ class OwnerLinks {
     std::string last_fate;     // Why it closed last time.
     InventoryStream inventory;
     Time swept_at = kLongAgo;       // It was then sent the losses of a full sweep, and a heartbeat.
-    wire::MetaHeartbeat heartbeat;  // The latest.
-    std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
+    wire::MetaHeartbeat heartbeat;  // The latest, if it is of this pool and release.
+    bool foreign = false;
   };
   void BeginDialing();
   void SetLeases();
@@ -80,9 +79,11 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandleHeartbeat(Link& link, const wire::MetaHeartbeat& heartbeat);
-  bool ReadyToChoose() const;
-  void Choose();
-  void TakeStance(Link& link);
+  bool IsOwn(Link& link, const wire::MetaHeartbeat& heartbeat) const;
+  bool IsInGenerationOf(const Link& link) const;
+  void FollowGeneration(Link& link);
+  wire::Stock MemoryStock(const kept::Control& saved) const;
+  wire::Message Roll() const;
   void NoteReach(Link& link, bool unreachable);
   void HandleUses(const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
@@ -90,15 +91,11 @@ class OwnerLinks {
   void Drop(const std::string& key, const Version& version);
   void HandleShards(Link& link);
   void JudgeDisks(const ShardTable::Effects& effects);
-  void FollowHolds(const ShardTable::Effects& effects);
   void FollowClock(const Link& link);
   std::vector<Link*> SendLosses();  // Says to whom.
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
-  bool WasMovedTo(const Link& link) const;  // With kept memory, to a server that has no tie to its pool.
-  bool IsEmpty() const;
   void DropEverything();
-  void MoveIfOnlyStrangersAnswer();
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void TellOtherServers(const Link& owner, const std::string& key, const Version& version);
   void Respond(Link& link, uint64_t id, wire::Message response);
@@ -122,12 +119,10 @@ class OwnerLinks {
 
   Incarnation incarnation_;
   Time started_;
-  Time resumed_ = kNever;          // Until it has heard a server of the pool that its predecessor was in.
-  Time strangers_since_ = kNever;  // Meanwhile: since when another pool's servers have answered.
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
-  bool choosing_ = true;                 // Its first pool.
-  Allegiance allegiance_;
-  std::optional<FormerServers> former_servers_;  // At least while there is a `resumed_`.
+  kept::Pool pool_;
+  bool doubted_ = false;            // As in kept::Control.
+  wire::PoolMap::Settings quotas_;  // The latest that it has been given, in case the ledger is lost.
   ShardTable shards_;
   std::optional<DiskLabels> disk_labels_;            // If it has drives.
   kept::Control kept_;                               // Its predecessor's, but for the shards.

@@ -5,18 +5,11 @@
 
 #include "base/limits.h"
 #include "wire/fields.h"
-#include "wire/marks.h"
 
 namespace rangewell::node {
 namespace {
 
 constexpr Duration kOverdueAfter = 2 * kHeartbeatInterval;
-
-bool EndWithTheSameTombstone(const wire::Mark& one, const wire::Mark& other) {
-  wire::LogBounds ours, theirs;
-  return ours.ParseFromString(one.bounds()) && theirs.ParseFromString(other.bounds()) &&
-         ours.end().entry().term() != 0 && ours.end().SerializeAsString() == theirs.end().SerializeAsString();
-}
 
 }  // namespace
 
@@ -29,11 +22,8 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       synced_(wire::StampOf(saved.synced())),
       last_lease_(wire::StampOf(saved.last_lease())),
       from_disk_(saved.from_disk()),
-      changed_elsewhere_(saved.changed_elsewhere()),
       mark_(saved.mark()) {
   if (saved.has_memory_synced()) memory_synced_ = wire::StampOf(saved.memory_synced());
-  mark_.MergeFrom(saved.past());
-  if (saved.has_hold()) hold_ = saved.hold();
 }
 
 kept::Shard ShardState::Save() const {
@@ -46,11 +36,8 @@ kept::Shard ShardState::Save() const {
   wire::SetStamp(saved.mutable_synced(), synced_);
   wire::SetStamp(saved.mutable_last_lease(), last_lease_);
   saved.set_from_disk(from_disk_);
-  saved.set_changed_elsewhere(changed_elsewhere_);
   if (memory_synced_) wire::SetStamp(saved.mutable_memory_synced(), *memory_synced_);
   *saved.mutable_mark() = mark_;
-  *saved.mutable_past() = wire::TakePastFrom(*saved.mutable_mark());
-  if (hold_) *saved.mutable_hold() = *hold_;
   return saved;
 }
 
@@ -58,6 +45,23 @@ ShardState ShardState::Rejoined(const kept::Shard& joined) const {
   ShardState state(joined, /*damaged=*/true);
   state.view_ = view_;
   return state;
+}
+
+void ShardState::Enter(Stamp start) {
+  mark_.Clear();
+  view_ = 0;
+  label_ = Stamp();
+  synced_ = last_lease_ = start;
+  if (memory_synced_) memory_synced_ = start;
+}
+
+wire::NodeRoll::Shard ShardState::Roll(Time now) const {
+  wire::NodeRoll::Shard roll;
+  *roll.mutable_mark() = mark_;
+  if (from_disk_) return roll;
+  wire::SetStamp(roll.mutable_synced(), synced_);
+  roll.set_leased(now < lease_ends());
+  return roll;
 }
 
 Time ShardState::lease_ends() const { return std::max(granted_ + kLease, renewed_until_); }
@@ -80,37 +84,25 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     term_ = news.term();
     offered_view_ = held_view_ = 0;
     synced_at_ = kLongAgo;
-    unreported_ = offered_ = false;
-    if (news.reset()) Reset(news.ousted());
+    unreported_ = false;
+    if (news.reset()) Reset();
     report.set_kind(wire::ShardReport::ATTACHED);
     report.set_from_disk(from_disk_);
-    report.set_changed_elsewhere(changed_elsewhere_);
     if (memory_synced_) wire::SetStamp(report.mutable_memory_synced(), *memory_synced_);
     if (label_) wire::SetStamp(report.mutable_label(), *label_);
     report.set_empty(!listed_);
     report.set_emptied_in(emptied_in_);
     wire::SetStamp(report.mutable_synced(), synced_);
     *report.mutable_mark() = mark_;
-    report.set_knows_gaps(true);
-    owner_knows_gaps_ = news.knows_gaps();
-    if (!owner_knows_gaps_) wire::TakePastFrom(*report.mutable_mark());
-    if (hold_ && owner_knows_gaps_) *report.mutable_hold() = *hold_;
   }
   return report;
 }
 
-void ShardState::Reset(bool ousted) {
+void ShardState::Reset() {
   emptied_in_ = epoch_;
   view_ = 0;
   EndLease();
-  if (ousted) {
-    hold_.emplace().set_before(epoch_);
-    hold_->set_ousted(true);
-    first_held_ = {};
-    return;
-  }
   listed_ = false;
-  hold_.reset();
   memory_synced_.reset();
 }
 
@@ -130,29 +122,17 @@ void ShardState::TakeNews(const wire::ShardNews& news) {
   if (!news.has_mark()) return;
   wire::Mark before = std::exchange(mark_, news.mark());
   unreported_ = true;
-  // A new owner has yet to read the last batch.
-  if (before.recent().size() > mark_.recent().size() && EndWithTheSameTombstone(before, mark_))
-    mark_.mutable_recent()->swap(*before.mutable_recent());
-  if (mark_.history().empty() && mark_.position().term() == before.position().term()) {
+  if (mark_.history().empty() && mark_.position().term() == before.position().term())
     mark_.mutable_history()->swap(*before.mutable_history());
-    *mark_.mutable_gaps() = before.gaps();
-  }
-  for (wire::Gap& gap : *mark_.mutable_gaps())
-    gap.set_has_this_node(wire::ShowsMembership(before, gap.view()));
-  if (mark_.views().empty()) return mark_.mutable_views()->Swap(before.mutable_views());
-  // An owner that has a view only from marks does not know its members.
-  for (wire::View& view : *mark_.mutable_views()) {
-    if (wire::ShowsMembership(before, wire::TagOf(view))) view.set_has_this_node(true);
-  }
+  if (mark_.views().empty()) mark_.mutable_views()->Swap(before.mutable_views());
 }
 
 void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   Grant(asked);
   synced_at_ = asked;
   synced_ = last_lease_ = {epoch_, owner_clock_ns};
-  from_disk_ = changed_elsewhere_ = false;
+  from_disk_ = false;
   memory_synced_.reset();
-  if (offered_) EndHold();
 }
 
 void ShardState::ExtendLease(Time asked, Time now) {
@@ -179,14 +159,13 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
   if (label_) wire::SetStamp(report.mutable_label(), *label_);
   report.set_view_held(held_view_);
   report.set_emptied_in(emptied_in_);
-  if (hold_ && owner_knows_gaps_) *report.mutable_hold() = *hold_;
   return report;
 }
 
 bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
-  was_away_ = std::exchange(listed_, true) && now >= lease_ends();
+  const bool was_away = std::exchange(listed_, true) && now >= lease_ends();
   const auto catch_up = [&](Stamp& synced, Stamp base) {
-    const bool behind = was_away_ && synced < base;
+    const bool behind = was_away && synced < base;
     synced = std::max(synced, base);
     if (behind) emptied_in_ = epoch_;
     return behind;
@@ -195,39 +174,9 @@ bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
   return memory_synced_ ? catch_up(*memory_synced_, wire::StampOf(news.memory_from())) : missed_changes;
 }
 
-uint64_t ShardState::TakeVerdict(const wire::ShardNews& news) {
-  offered_ = hold_ && news.verdict() == wire::Hold::RELEASE;
-  if (!hold_ || news.verdict() != wire::Hold::DROP) return 0;
-  const uint64_t before = hold_->before();
-  EndHold();
-  return before;
-}
-
-bool ShardState::HoldIfInDoubt(const wire::ShardNews& news) {
-  Stamp synced = std::min(synced_, memory_synced_.value_or(synced_));
-  if (!was_away_ || synced.epoch >= news.doubted_before()) return false;
-  if (hold_) synced = std::min(synced, wire::StampOf(hold_->synced()));
-  const uint64_t before = std::max(news.doubted_before(), hold().before);
-  if (!hold_) hold_.emplace();
-  hold_->set_before(before);
-  if (from_disk_ && synced_.epoch < news.doubted_before()) wire::NoteHeldLabel(*hold_, synced_);
-  wire::SetStamp(hold_->mutable_synced(), synced);
-  first_held_ = {};
-  offered_ = false;
-  emptied_in_ = epoch_;
-  unreported_ = true;
-  return true;
-}
-
 void ShardState::NoteForgottenFailures(uint64_t epoch) {
   unreported_ |= epoch > emptied_in_;
   emptied_in_ = std::max(emptied_in_, epoch);
-}
-
-void ShardState::EndHold() {
-  hold_.reset();
-  offered_ = false;
-  unreported_ = true;
 }
 
 }  // namespace rangewell::node

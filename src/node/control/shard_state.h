@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/stamp.h"
-#include "node/control/holds.h"
 #include "node/restart/kept.pb.h"
 #include "wire/messages.pb.h"
 
@@ -19,6 +18,11 @@ class ShardState {
   kept::Shard Save() const;
   // It has no lease, and no poll can give it one. But it still votes, so that other nodes keep theirs.
   ShardState Rejoined(const kept::Shard& joined) const;
+
+  // Into the generation that begins at `start`. It keeps its lease, which the new owner will wait for or
+  // extend.
+  void Enter(Stamp start);
+  wire::NodeRoll::Shard Roll(Time now) const;
 
   uint64_t epoch() const { return epoch_; }
   uint64_t term() const { return term_; }
@@ -47,13 +51,6 @@ class ShardState {
   // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
   // If it has kept memory beside disks that are yet to be judged, the answer is for that memory.
   bool BeginInventory(const wire::ShardNews& news, Time now);
-  // Follows that. Gives the epoch before which what was put must be dropped, or 0.
-  uint64_t TakeVerdict(const wire::ShardNews& news);
-  // Follows both, and says whether it has begun to hold anything more.
-  bool HoldIfInDoubt(const wire::ShardNews& news);
-  Holds::Shard hold() const { return {hold_ ? hold_->before() : 0, offered_}; }
-  Version& first_held() { return first_held_; }  // No earlier version is held.
-  void EndHold();
   // Of the oldest label on the drives that take labels, if there are any.
   void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
   // Replicas that were put in that epoch, or before, may be missing though they were not evicted.
@@ -61,7 +58,7 @@ class ShardState {
   void EndLease() { granted_ = renewed_until_ = kLongAgo; }
 
  private:
-  void Reset(bool ousted);
+  void Reset();
   void Grant(Time asked);
 
   uint64_t epoch_ = 0;  // The highest that it has accepted.
@@ -74,13 +71,8 @@ class ShardState {
   Stamp last_lease_;        // The same, but it is never raised to a base.
   bool from_disk_ = false;  // This and the next are as in a ShardReport.
   std::optional<Stamp> memory_synced_;
-  bool changed_elsewhere_ = false;  // So is this. A lease shows that an owner has logged it.
   std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
-  bool was_away_ = false;  // When its last inventory began.
-  std::optional<wire::Hold> hold_;
-  Version first_held_;
-  bool offered_ = false;  // The inventory of this attachment lists what is held.
 
   uint64_t view_ = 0;
   Duration outage_limit_{};
@@ -93,7 +85,6 @@ class ShardState {
   Duration offered_limit_{};
   uint64_t held_view_ = 0;
   bool unreported_ = false;
-  bool owner_knows_gaps_ = false;
 };
 
 }  // namespace rangewell::node

@@ -11,8 +11,6 @@ void BeginInventory(ShardState& state, const wire::ShardNews& news, Time now, Sh
   if (now >= state.lease_ends()) effects.without_relays.insert(news.index());
   if (state.BeginInventory(news, now))
     (state.only_from_disk() ? effects.emptied_but_for_disks : effects.emptied).insert(news.index());
-  if (const uint64_t before = state.TakeVerdict(news)) effects.dropped_before[news.index()] = before;
-  if (state.HoldIfInDoubt(news)) effects.newly_held.insert(news.index());
   if (state.from_disk()) effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
   effects.to_list[news.index()] = state.term();
 }
@@ -29,6 +27,14 @@ void ShardTable::Save(kept::Control& saved) const {
 
 void ShardTable::Rejoin(const kept::Control& joined) {
   for (int i = 0; Shard & shard : shards_) shard = {shard.state.Rejoined(joined.shards(i++))};
+}
+
+void ShardTable::Enter(Stamp start) {
+  for (Shard& shard : shards_) shard.state.Enter(start);
+}
+
+void ShardTable::AddTo(wire::NodeRoll& roll, Time now) const {
+  for (const Shard& shard : shards_) *roll.add_shards() = shard.state.Roll(now);
 }
 
 size_t ShardTable::CountUnattached() const { return std::ranges::count(shards_, 0, &Shard::server); }
@@ -54,11 +60,6 @@ ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaH
     if (state == nullptr) continue;
     if (state->from_disk()) effects.recovered.insert(index);
     state->TakeLease(asked, heartbeat.clock_ns());
-  }
-  for (const wire::ShardNews& news : heartbeat.news()) {
-    const ShardState* state = AttachedTo(server, news.index());
-    effects.must_list_again |= state != nullptr && state->hold().before != 0 && !news.has_list_from() &&
-                               news.verdict() != wire::Hold::KEEP;
   }
   for (uint32_t index : heartbeat.extended()) {
     if (ShardState* state = AttachedTo(server, index)) state->ExtendLease(asked, now);
@@ -99,7 +100,7 @@ void ShardTable::Attach(uint64_t server, const wire::ShardNews& news, Time now, 
   shard.server = attached ? server : 0;
   if (!attached || !news.reset()) return;
   effects.without_relays.insert(news.index());
-  (news.ousted() ? effects.newly_held : effects.emptied).insert(news.index());
+  effects.emptied.insert(news.index());
 }
 
 std::set<uint32_t> ShardTable::StreamClosed(uint64_t server) {
@@ -155,25 +156,6 @@ std::vector<Time> ShardTable::LeaseEnds() const {
   ends.reserve(shards_.size());
   for (const Shard& shard : shards_) ends.push_back(shard.state.lease_ends());
   return ends;
-}
-
-std::vector<Holds::Shard> ShardTable::ListHolds() const {
-  std::vector<Holds::Shard> holds;
-  holds.reserve(shards_.size());
-  for (const Shard& shard : shards_) holds.push_back(shard.state.hold());
-  return holds;
-}
-
-size_t ShardTable::CountHolds() const {
-  return std::ranges::count_if(shards_, [](const Shard& shard) { return shard.state.hold().before != 0; });
-}
-
-void ShardTable::EndEmptyHolds(const std::function<bool(uint32_t, uint64_t, Version&)>& may_have_older) {
-  for (uint32_t index = 0; index < shards_.size(); ++index) {
-    ShardState& state = shards_[index].state;
-    const uint64_t before = state.hold().before;
-    if (before != 0 && !may_have_older(index, before, state.first_held())) state.EndHold();
-  }
 }
 
 Time ShardTable::OldestSync() const {

@@ -1,7 +1,6 @@
 // Which server each of a node's shards is attached to, and what that server's heartbeats mean for them.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -19,11 +18,8 @@ class ShardTable {
     std::set<uint32_t> without_relays;  // No tombstone ends a relay, so they go once a lease has run out.
     std::set<uint32_t> emptied;
     std::map<uint32_t, Stamp> oldest_labels;  // A disk with an older one loses what it brought of that shard.
-    std::set<uint32_t> emptied_but_for_disks;     // Those that are still believed.
-    std::set<uint32_t> recovered;                 // What it found of these on its disks becomes readable.
-    std::map<uint32_t, uint64_t> dropped_before;  // What was put before that epoch goes.
-    std::set<uint32_t> newly_held;
-    bool must_list_again = false;  // A hold is over, which takes a new attachment.
+    std::set<uint32_t> emptied_but_for_disks;  // Those that are still believed.
+    std::set<uint32_t> recovered;              // What it found of these on its disks becomes readable.
     std::map<uint64_t, std::vector<wire::ShardReport>> reports;  // By server.
     std::map<uint32_t, uint64_t> to_list;                        // With their terms.
   };
@@ -32,6 +28,9 @@ class ShardTable {
   ShardTable(const kept::Control& saved, bool damaged);  // As for a ShardState.
   void Save(kept::Control& saved) const;
   void Rejoin(const kept::Control& joined);  // As in DiskLabels::Hooks.
+  // These two are as for a ShardState.
+  void Enter(Stamp start);
+  void AddTo(wire::NodeRoll& roll, Time now) const;
 
   size_t size() const { return shards_.size(); }
   uint64_t ServerOf(uint32_t shard) const { return shards_[shard].server; }
@@ -47,11 +46,6 @@ class ShardTable {
   std::map<uint64_t, std::vector<wire::ShardReport>> NoteForgottenFailures(uint64_t epoch);
   void EndLeases();
   std::vector<Time> LeaseEnds() const;
-  std::vector<Holds::Shard> ListHolds() const;
-  size_t CountHolds() const;
-  // Ends the holds that cover nothing. The arguments are as for MayHaveOlder.
-  void EndEmptyHolds(
-      const std::function<bool(uint32_t shard, uint64_t epoch, Version& from)>& may_have_older);
   bool AnyLeaseIsOverdue(Time now) const;
   Time OldestSync() const;  // Long ago, if a shard is not attached.
 

@@ -17,7 +17,6 @@ void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbea
   if (heartbeat.pool_has_disks()) heard_of_disks_ = loop_.Now();
   store_.NoteDisksInPool(loop_.Now() < heard_of_disks_ + kBelieveInDisksFor);
   store_.NoteQuotasRevision(heartbeat.quotas_revision());
-  known_quotas_.Take(heartbeat.all_quotas(), loop_.Now());
   // They come in the order of their marks.
   std::erase_if(watches_, [&](const auto& watch) {
     const bool lifted =
@@ -62,13 +61,11 @@ bool Trimmer::CaughtUp() const {
 
 void Trimmer::NoteSync(Time oldest) {
   oldest_sync_ = oldest;
-  if (!timer_->pending() && !store_.FollowHolds()) timer_->Set(loop_.Now(), [this] { Run(); });
   if (const bool caught_up = CaughtUp(); std::exchange(caught_up_, caught_up) == caught_up) return;
   for (const auto& [mark, watch] : watches_) Report(mark);
 }
 
 void Trimmer::Run() {
-  if (!store_.FollowHolds()) return timer_->Set(loop_.Now() + kBetweenTurns, [this] { Run(); });
   const bool caught_up = CaughtUp();
   std::map<uint64_t, wire::Message> reports;
   for (int left = kNamespacesPerTurn; left > 0 && !due_.empty(); --left) {

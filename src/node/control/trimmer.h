@@ -6,7 +6,6 @@
 #include <map>
 
 #include "io/loop.h"
-#include "node/control/known_quotas.h"
 #include "node/store.h"
 #include "wire/messages.pb.h"
 
@@ -26,7 +25,6 @@ class Trimmer {
   void DrainEnded() { drain_ended_ = loop_.Now(); }
   void Report(uint64_t mark);  // Soon.
   void NoteSync(Time oldest);  // As ShardTable::OldestSync gives it.
-  KnownQuotas& known_quotas() { return known_quotas_; }
 
  private:
   struct Watch {
@@ -46,7 +44,6 @@ class Trimmer {
   std::map<uint64_t, Watch> watches_;
   std::deque<uint64_t> due_;
   std::map<uint64_t, uint64_t> censuses_;  // Each server's latest, which reports to it repeat as their id.
-  KnownQuotas known_quotas_;
   Time heard_of_disks_ = kLongAgo;
   Time drain_ended_ = kLongAgo;
   Time oldest_sync_ = kLongAgo;

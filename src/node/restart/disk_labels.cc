@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/control/allegiance.h"
+#include "node/control/stocks.h"
 #include "node/restart/label_control.h"
 #include "node/restart/merged_labels.h"
 #include "node/store_disk.h"
@@ -25,13 +25,27 @@ std::vector<Stamp> LastLeasesIn(const std::string& label) {
   return leases;
 }
 
-bool AreOfOnePool(const kept::Control& one, const kept::Control& other) {
-  return one.allegiance().pool_id() == other.allegiance().pool_id() &&
+bool AreOfOneGeneration(const kept::Control& one, const kept::Control& other) {
+  return one.pool().id() == other.pool().id() &&
+         one.pool().generation().id() == other.pool().generation().id() &&
          one.shards_size() == other.shards_size();
 }
 
-void WarnOfAnotherPool(size_t replicas, const storage::DiskLog& log) {
-  spdlog::warn("dropping the {} replicas on {}, since they are of another pool", replicas, log.name());
+wire::Stock StockOn(const storage::DiskLog& log, const kept::Control& label, size_t replicas) {
+  wire::Stock stock = StockOf(label, replicas, log.id());
+  stock.set_drive(log.name());
+  return stock;
+}
+
+// Lets the label enter the server's generation if that admits it. False if its replicas must go.
+bool KeepsReplicas(const storage::DiskLog& log, kept::Control& label, size_t replicas,
+                   const wire::MetaHeartbeat& server) {
+  if (replicas == 0 || IsIn(label, server.generation())) return true;
+  const Entry entry = EntryOf(StockOn(log, label, replicas), label, server);
+  if (entry == Entry::kWithReplicas) Enter(label, server.generation());
+  if (entry == Entry::kEmpty)
+    spdlog::warn("dropping the {} replicas on {}, as an operator has ordered", replicas, log.name());
+  return entry != Entry::kEmpty;
 }
 
 // A drive's label gets no later until its shard has a lease. Meanwhile kept memory may be saved to it too.
@@ -43,8 +57,13 @@ void HoldBack(kept::Shard& shard, const kept::Shard& found) {
 
 }  // namespace
 
-DiskLabels::DiskLabels(io::Loop& loop, Store::Disk& disk, Hooks hooks)
-    : loop_(loop), disk_(disk), hooks_(std::move(hooks)), logs_(disk.tier().logs()), timer_(loop.NewTimer()) {
+DiskLabels::DiskLabels(io::Loop& loop, Store::Disk& disk, uint64_t pool_id, Hooks hooks)
+    : loop_(loop),
+      disk_(disk),
+      pool_id_(pool_id),
+      hooks_(std::move(hooks)),
+      logs_(disk.tier().logs()),
+      timer_(loop.NewTimer()) {
   for (storage::DiskLog* log : logs_) drives_.push_back({log, log->id()});
 }
 
@@ -69,61 +88,79 @@ void DiskLabels::EndRecovery() {
     if (!log->opened()) awaits_until_ = loop_.Now() + kLease;
   }
   for (const auto& [log, number, control, replicas, stamps, kept] : disk_.EndRecovery()) {
-    Found& found = found_.emplace_back(Found{.log = log, .replicas = replicas, .kept = kept});
-    found.control = DecodeLabelControl(control);
-    stand_ins_.Read(found.control);
     first_number_ = std::max(first_number_, number + 1);
     spdlog::info("found {} replicas on {}, which is the drive {:016x}", replicas, log->name(), log->id());
+    if (replicas == 0) continue;
+    Found found{.log = log, .control = DecodeLabelControl(control), .replicas = replicas, .kept = kept};
+    found.control.pool().id() == pool_id_ ? found_.push_back(std::move(found))
+                                          : SetApart(DriveOf(log), std::move(found.control));
   }
   std::exchange(on_recovered_, nullptr)();
 }
 
-const kept::Control* DiskLabels::FullestFound() const {
-  const auto fullest = std::ranges::max_element(found_, {}, &Found::replicas);
-  return fullest != found_.end() && fullest->replicas > 0 ? &fullest->control : nullptr;
+void DiskLabels::SetApart(Drive& drive, kept::Control label, std::vector<storage::Listing> listings) {
+  drive.log->Hold();
+  if (label.pool().id() == pool_id_) {
+    disk_.Withhold(*drive.log, listings);
+    drive.held = Held{std::move(label), std::move(listings)};
+    return;
+  }
+  spdlog::error(
+      "{} has objects of the pool {:016x}, and not of {:016x}, so it is left as it is. Check --pool-id, or "
+      "delete that file to give them up",
+      drive.log->name(), label.pool().id(), pool_id_);
+  disk_.Disown(*drive.log);
+  drive.held = Held{.control = {}, .foreign = true};
 }
 
 void DiskLabels::Describe(wire::NodeHeartbeat& heartbeat) const {
   for (const Drive& drive : drives_) {
-    if (!drive.log->recovering() && drive.log->id() == drive.id_if_blank) heartbeat.set_blank_drive(true);
-    heartbeat.set_held_shards(std::max(heartbeat.held_shards(), CountShardsInDoubt(drive)));
+    if (drive.log->recovering() || (drive.held && drive.held->foreign)) continue;
+    heartbeat.add_drives(drive.log->id());
+    if (drive.log->id() == drive.id_if_blank) heartbeat.set_blank_drive(true);
+  }
+  heartbeat.set_awaits_drive(AwaitsDrive());
+  ListApart(*heartbeat.mutable_apart());
+}
+
+void DiskLabels::ListApart(google::protobuf::RepeatedPtrField<wire::Stock>& stocks) const {
+  for (const Found& found : found_) *stocks.Add() = StockOn(*found.log, found.control, found.replicas);
+  for (const Drive& drive : drives_) {
+    if (drive.held && !drive.held->listings.empty())
+      *stocks.Add() = StockOn(*drive.log, drive.held->control, drive.held->listings.size());
   }
 }
 
-void DiskLabels::NameDrives(wire::NodeHeartbeat& heartbeat) const {
-  for (const storage::DiskLog* log : logs_) {
-    if (!log->recovering()) heartbeat.add_drives(log->id());
-  }
-}
-
-void DiskLabels::TakeFound(const kept::Allegiance& pool, int shard_count) {
-  taken_.clear();
-  doubted_before_.clear();
-  if (IsOrdered(pool)) unvouched_.KeepOnlyThoseAwaitedBy(pool);
+void DiskLabels::TakeAdmissions(const wire::MetaHeartbeat& server) {
   for (Found& found : std::exchange(found_, {})) {
-    if (found.replicas == 0) continue;
-    found.held = IsUnvouched(found.control, pool);
-    if (found.held)
-      unvouched_.Add({found.log, found.control, disk_.LiveOn(*found.log), disk_.ListOn(*found.log)});
-    if (found.control.allegiance().pool_id() == pool.pool_id() &&
-        found.control.shards_size() == shard_count) {
-      taken_.push_back(std::move(found));
-    } else {
-      if (!found.held) WarnOfAnotherPool(found.replicas, *found.log);
-      disk_.Disown(*found.log);
-    }
+    KeepsReplicas(*found.log, found.control, found.replicas, server) ? found_.push_back(std::move(found))
+                                                                     : disk_.Disown(*found.log);
+  }
+  for (Drive& drive : drives_) {
+    if (drive.held && !KeepsReplicas(*drive.log, drive.held->control, drive.held->listings.size(), server))
+      drive.held->listings.clear();
+  }
+}
+
+void DiskLabels::EnterWithMemory(const wire::Generation& generation, bool kept) {
+  if (!kept) taken_.clear();
+  for (Found& found : taken_) Enter(found.control, generation);
+  next_label_ = loop_.Now();
+}
+
+void DiskLabels::TakeFound(const kept::Pool& pool, int shard_count) {
+  for (Found& found : std::exchange(found_, {})) {
+    IsIn(found.control, pool.generation()) && found.control.shards_size() == shard_count
+        ? taken_.push_back(std::move(found))
+        : SetApart(DriveOf(found.log), std::move(found.control));
   }
 }
 
 std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   first_number_ = std::max(first_number_, kept.last_label() + 1);
   next_label_ = loop_.Now();
-  TakeFound(kept.allegiance(), kept.shards_size());
-  memory_rests_on_labels_ = std::ranges::any_of(kept.shards(), [](const kept::Shard& shard) {
-    return shard.from_disk() && !shard.has_memory_synced();
-  });
-  std::optional<kept::Control> joined = kept;
-  if (!stand_ins_.HandOver(*joined)) joined.reset();
+  TakeFound(kept.pool(), kept.shards_size());
+  std::optional<kept::Control> joined;
   for (Found& found : taken_) {
     for (int i = 0; i < kept.shards_size(); ++i) {
       kept::Shard& label = *found.control.mutable_shards(i);
@@ -136,11 +173,10 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
   return joined;
 }
 
-std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, int shard_count) {
+std::optional<kept::Control> DiskLabels::Inherit(const kept::Pool& pool, int shard_count) {
   next_label_ = loop_.Now() + kHeartbeatInterval;
   TakeFound(pool, shard_count);
   kept::Control inherited;
-  *inherited.mutable_allegiance() = pool;
   for (int i = 0; i < shard_count; ++i) {
     kept::Shard& shard = *inherited.add_shards();
     shard.set_claimed_until_ns(kLongAgo.time_since_epoch().count());
@@ -150,105 +186,15 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, i
     }
     *shard.mutable_last_lease() = shard.synced();
   }
-  return stand_ins_.HandOver(inherited) || !taken_.empty() ? std::optional(inherited) : std::nullopt;
-}
-
-bool DiskLabels::HoldThoseInDoubt(const wire::MetaHeartbeat& heartbeat) {
-  std::optional<kept::Control> control;
-  std::set<const storage::DiskLog*> doubted;
-  for (const wire::ShardNews& news : heartbeat.news()) {
-    if (news.has_list_from() || news.has_doubted_before())
-      doubted_before_[news.index()] = news.doubted_before();
-    if (!news.has_list_from() || news.list_from().epoch() >= news.doubted_before() || memory_rests_on_labels_)
-      continue;
-    if (!control) control = hooks_.control();
-    if (std::cmp_less(news.index(), control->shards_size()))
-      doubted.merge(InDoubtAlone(news, control->shards(static_cast<int>(news.index()))));
-  }
-  for (const Drive& drive : drives_) {
-    if (drive.held_by_shard) doubted.erase(drive.log);
-  }
-  if (doubted.empty()) return false;
-
-  for (Drive& drive : drives_) {
-    if (doubted.contains(drive.log)) HoldInDoubt(drive, *control);
-  }
-  for (int i = 0; i < control->shards_size(); ++i) {
-    if (control->shards(i).from_disk()) Unmerge(*control->mutable_shards(i), OldestUnjudged(i));
-  }
-  hooks_.rejoin(*control);
-  return true;
-}
-
-// None if all that the node has of the shard is in doubt. It then holds the shard, and can use its drives.
-std::set<const storage::DiskLog*> DiskLabels::InDoubtAlone(const wire::ShardNews& news,
-                                                           const kept::Shard& shard) const {
-  if (!shard.from_disk()) return {};
-  std::set<const storage::DiskLog*> doubted;
-  bool others_are_sound = false;
-  for (const Found& found : taken_) {
-    const kept::Shard& label = found.control.shards(static_cast<int>(news.index()));
-    if (!label.from_disk()) continue;
-    if (LastLeaseOf(label).epoch >= news.doubted_before()) {
-      others_are_sound = true;
-    } else if (!found.held || LastLeaseOf(label) >= wire::StampOf(news.list_from())) {
-      doubted.insert(found.log);
-    }
-  }
-  if (shard.has_memory_synced()) others_are_sound = shard.memory_synced().epoch() >= news.doubted_before();
-  if (!others_are_sound) return {};
-  return doubted;
-}
-
-void DiskLabels::HoldInDoubt(Drive& drive, const kept::Control& control) {
-  storage::DiskLog& log = *drive.log;
-  log.Hold();
-  if (!drive.held) {
-    kept::Control label = LabelFor(log, control);
-    drive.held = Held{label};
-    stand_ins_.Note(label);
-    HideAllLeases(label);
-    last_number_ = std::max(first_number_, last_number_ + 1);
-    disk_.WriteLabel(log, last_number_, EncodeLabelControl(label, log.geometry()));
-  }
-  drive.held->in_doubt = true;
-  disk_.Withhold(log, drive.held->listings);
-  unvouched_.Take(log);
-  std::erase_if(taken_, [&](const Found& found) { return found.log == &log; });
-  CountHeld();
-  spdlog::warn(
-      "holding the {} replicas on {}, since the ledger may have lost their removes. See `rangewell status`",
-      drive.held->listings.size(), log.name());
-}
-
-std::optional<Stamp> DiskLabels::OldestUnjudged(int shard) const {
-  std::optional<Stamp> oldest;
-  for (const Found& found : taken_) {
-    const kept::Shard& label = found.control.shards(shard);
-    if (label.from_disk() && (!oldest || LastLeaseOf(label) < *oldest)) oldest = LastLeaseOf(label);
-  }
-  return oldest;
-}
-
-uint32_t DiskLabels::CountShardsInDoubt(const Drive& drive) const {
-  if (!drive.held || !drive.held->in_doubt || drive.held->listings.empty()) return 0;
-  const auto& labels = drive.held->control.shards();
-  return static_cast<uint32_t>(std::ranges::count_if(doubted_before_, [&](const auto& doubt) {
-    return std::cmp_less(doubt.first, labels.size()) &&
-           LastLeaseOf(labels[static_cast<int>(doubt.first)]).epoch < doubt.second;
-  }));
+  return !taken_.empty() ? std::optional(inherited) : std::nullopt;
 }
 
 void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
   for (Found& found : taken_) {
     kept::Shard& label = *found.control.mutable_shards(static_cast<int>(shard));
     if (!label.from_disk()) continue;
-    if (label.has_last_lease() && LastLeaseOf(label) >= oldest_label) {
-      // The ledger vouches for it after all, as for an older release's label, which names no founding.
-      if (std::exchange(found.held, false)) unvouched_.Take(*found.log);
-      continue;
-    }
-    if (!found.held && !std::exchange(found.refused, true)) {
+    if (label.has_last_lease() && LastLeaseOf(label) >= oldest_label) continue;
+    if (!std::exchange(found.refused, true)) {
       spdlog::warn(
           "dropping replicas on {}, since the pool no longer knows which changes that disk has missed",
           found.log->name());
@@ -276,59 +222,39 @@ void DiskLabels::Tick() {
   if (scanning && AwaitsDrive()) awaits_until_ = std::max(awaits_until_, loop_.Now() + kLease / 2);
   CountHeld();
   if (last_number_ != 0) ReportOldest();
-  const bool saved = unvouched_.replicas() > 0 || std::ranges::any_of(logs_, [](auto* log) {
-                       return log->has_unlabelled() && !log->away();
-                     });
+  const bool saved =
+      std::ranges::any_of(logs_, [](auto* log) { return log->has_unlabelled() && !log->away(); });
   if (loop_.Now() + (saved ? kLabelEvery - kLabelSavesEvery : 0s) >= next_label_) Write();
 }
 
 void DiskLabels::Watch(Drive& drive, Duration still) {
   storage::DiskLog& log = *drive.log;
-  if (std::optional<storage::Scanned> late = disk_.TakeLateScan(log)) {
-    drive.held = Held{.listings = std::move(late->listings), .live = std::move(late->label->live)};
-    drive.held->control = DecodeLabelControl(late->label->control);
-    stand_ins_.Read(drive.held->control);
-  }
-  if (!drive.held && drive.awaited && hooks_.in_touch()) {
-    if (auto own = unvouched_.Take(log)) {
-      log.Hold();
-      drive.held = Held{std::move(own->control), std::move(own->listings)};
-    }
-    drive.awaited = false;
-  }
+  if (std::optional<storage::Scanned> late = disk_.TakeLateScan(log))
+    SetApart(drive, DecodeLabelControl(late->label->control), std::move(late->listings));
   const bool newly_held = !drive.held && still >= kHeldAfter;
   if (newly_held) {
     log.Hold();
     drive.held = Held{LabelFor(log, hooks_.control())};
   }
-  if (!drive.held) return;
+  if (!drive.held || drive.held->foreign) return;
   disk_.Withhold(log, drive.held->listings);  // Each time, since a save that was under way may end.
   if (newly_held) {
     spdlog::error("the {} replicas on {} are held: they are kept, but count as lost until it answers",
                   drive.held->listings.size(), log.name());
   }
   // Without the ledger, the node could not get back the leases and the votes that it gives up for this.
-  if (log.stalled() || !hooks_.in_touch()) return;
-  const uint32_t doubted = CountShardsInDoubt(drive);
-  if (std::cmp_greater(2 * doubted, drive.held->control.shards_size())) return;
-  drive.held_by_shard = doubted > 0;
-  TakeBack(drive);
+  if (!log.stalled() && hooks_.in_touch()) TakeBack(drive);
 }
 
 // The pool has logged the changes since the drive's label, since that has held its checkpoints back.
 void DiskLabels::TakeBack(Drive& drive) {
   storage::DiskLog& log = *drive.log;
   kept::Control joined = hooks_.control();
+  if (!drive.held->listings.empty() &&
+      (!AreOfOneGeneration(drive.held->control, joined) || drive.held->control.doubted()))
+    return;
   Held held = *std::exchange(drive.held, std::nullopt);
-  memory_rests_on_labels_ = false;
-  if (stand_ins_.HandOver(joined)) hooks_.rejoin(joined);
   if (held.listings.empty()) return log.EndReturn();
-  const bool unvouched = held.live && IsUnvouched(held.control, joined.allegiance());
-  if (unvouched) unvouched_.Add({&log, held.control, std::move(*held.live), held.listings});
-  if (!AreOfOnePool(held.control, joined)) {
-    if (!unvouched) WarnOfAnotherPool(held.listings.size(), log);
-    return log.EndReturn();
-  }
   spdlog::info("taking back the {} replicas that were held on {}", held.listings.size(), log.name());
   std::erase_if(taken_, [&](const Found& found) { return found.log == &log; });
   for (int i = 0; i < joined.shards_size(); ++i) {
@@ -338,8 +264,7 @@ void DiskLabels::TakeBack(Drive& drive) {
     held.control.mutable_shards(i)->set_from_disk(true);
     Merge(*joined.mutable_shards(i), held.control.shards(i));
   }
-  taken_.push_back(
-      {.log = &log, .control = std::move(held.control), .replicas = held.listings.size(), .held = unvouched});
+  taken_.push_back({.log = &log, .control = std::move(held.control), .replicas = held.listings.size()});
   hooks_.rejoin(joined);
   log.BeginReturn();
   disk_.Readmit(log, std::move(held.listings));
@@ -349,7 +274,7 @@ void DiskLabels::TakeBack(Drive& drive) {
 void DiskLabels::CountHeld() {
   uint64_t drives = 0, replicas = 0;
   for (const Drive& drive : drives_) {
-    drives += (drive.log->away() && !on_recovered_) || drive.awaited ? 1 : 0;
+    drives += drive.log->away() && !on_recovered_ ? 1 : 0;
     replicas += drive.held ? drive.held->listings.size() : 0;
   }
   logs_.front()->counters().held_drives = drives;
@@ -367,23 +292,12 @@ kept::Control DiskLabels::LabelFor(const storage::DiskLog& log, kept::Control co
 void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
-  kept::Control control = hooks_.control();
-  stand_ins_.Note(control);
+  const kept::Control control = hooks_.control();
   for (Drive& drive : drives_) {
     if (drive.log->away()) continue;
     kept::Control label = LabelFor(*drive.log, control);
-    const auto found = std::ranges::find(taken_, drive.log, &Found::log);
-    const bool vouched = found != taken_.end() && !found->held;
-    if (vouched || !unvouched_.Relabel(*drive.log, last_number_, control))
-      disk_.WriteLabel(*drive.log, last_number_, EncodeLabelControl(label, drive.log->geometry()));
-    const kept::Control* awaited =
-        vouched ? nullptr : unvouched_.LabelAwaitedBy(control.allegiance(), *drive.log);
-    drive.awaited = awaited != nullptr;
-    if (awaited != nullptr) label = *awaited;  // It holds the checkpoint back.
-    for (kept::Shard& shard : *label.mutable_shards()) {
-      shard.clear_mark();
-      shard.clear_past();
-    }
+    disk_.WriteLabel(*drive.log, last_number_, EncodeLabelControl(label));
+    for (kept::Shard& shard : *label.mutable_shards()) shard.clear_mark();
     // One that takes no labels need hold nothing back if nothing rests on its last.
     if (drive.begun && !disk_.HasCopiesOn(*drive.log)) drive.fallback = drive.durable = label;
     if (!drive.begun) drive.begun.emplace(last_number_, std::move(label));
@@ -400,7 +314,7 @@ void DiskLabels::ReportOldest() {
   std::optional<kept::Control> oldest;
   for (const Drive& drive : drives_) {
     if (drive.held && drive.held->listings.empty()) continue;
-    if (!drive.fallback || (oldest && !AreOfOnePool(*oldest, *drive.fallback)))
+    if (!drive.fallback || (oldest && !AreOfOneGeneration(*oldest, *drive.fallback)))
       return;  // The last report holds.
     if (!oldest) oldest = drive.fallback;
     for (int i = 0; i < oldest->shards_size(); ++i) {

@@ -7,17 +7,11 @@
 //
 // A drive that has not answered for a lease is *held*: its replicas leave the store, and are kept here with
 // the label that it would then have been given. When it answers, it is judged as if it had just been put in.
-// So is one whose label is from before an open gap (see meta/log/gaps.h), until that closes, if the node has
-// other replicas that are not in doubt.
+// So is a drive of another generation, until the pool admits it, and one of another pool, for good.
 #pragma once
-
-#include <map>
-#include <set>
 
 #include "io/loop.h"
 #include "node/restart/kept.pb.h"
-#include "node/restart/stand_ins.h"
-#include "node/restart/unvouched_drives.h"
 #include "node/store.h"
 #include "storage/disk/format.h"
 
@@ -35,26 +29,27 @@ class DiskLabels {
     // Ends the node's leases, and has it attach again with this state of its shards.
     std::function<void(const kept::Control&)> rejoin;
   };
-  DiskLabels(io::Loop& loop, Store::Disk& disk, Hooks hooks);
+  DiskLabels(io::Loop& loop, Store::Disk& disk, uint64_t pool_id, Hooks hooks);
 
   // Begins to add what the drives hold to the store. This alone is for any thread.
   void Recover();
   void WhenRecovered(io::Callback done);
-  // One of these two follows, and drops what it does not believe. Labels are written from then on.
+  // One of these two follows, and holds the drives of other generations. Labels are written from then on.
   // For a node that has taken over its predecessor's memory, and so is the same incarnation. Gives the state
   // that its shards must have instead, if a drive is not as the predecessor left it.
   std::optional<kept::Control> Resume(const kept::Control& kept);
-  // For any other, as it joins its first pool. Gives the state that its shards inherit, if any.
-  std::optional<kept::Control> Inherit(const kept::Allegiance& pool, int shard_count);
-  // Until then: the label of the drive that has most replicas, or null if none has any.
-  const kept::Control* FullestFound() const;
-  size_t held_replicas() const { return unvouched_.replicas(); }
+  // For any other, as it joins. Gives the state that its shards inherit, if any.
+  std::optional<kept::Control> Inherit(const kept::Pool& pool, int shard_count);
   void Describe(wire::NodeHeartbeat& heartbeat) const;  // Adds to what it says of the node.
-  void NameDrives(wire::NodeHeartbeat& heartbeat) const;
+
+  // The drives of this pool that have replicas, and that the node has not taken in.
+  void ListApart(google::protobuf::RepeatedPtrField<wire::Stock>& stocks) const;
+  void TakeAdmissions(const wire::MetaHeartbeat& server);  // For those.
+  // The node's memory has entered it, with the replicas of the other drives, or having dropped them.
+  void EnterWithMemory(const wire::Generation& generation, bool kept);
+
   // Whether the node has so lately started without a drive that what it lacks must not be a miss yet.
   bool AwaitsDrive() const { return loop_.Now() < awaits_until_; }
-  // Before the node acts on an owner's heartbeat. If it says so, the node has rejoined, and must ignore that.
-  bool HoldThoseInDoubt(const wire::MetaHeartbeat& heartbeat);
   // Drops what the drives with an older label have brought of the shard.
   void Judge(uint32_t shard, Stamp oldest_label);
   bool Believes(uint32_t shard, const Version& version) const;  // Whether it is on one of the others.
@@ -70,14 +65,12 @@ class DiskLabels {
     size_t replicas = 0;
     bool kept = false;     // As in storage::Scanned.
     bool refused = false;  // In any shard.
-    bool held = false;     // As in UnvouchedDrives.
   };
 
   struct Held {
     kept::Control control;
     std::vector<storage::Listing> listings = {};
-    std::optional<storage::LiveSet> live = {};  // If they are from a late scan.
-    bool in_doubt = false;
+    bool foreign = false;  // It is of another pool, and nothing of it is listed.
   };
   struct Drive {
     storage::DiskLog* log = nullptr;
@@ -88,27 +81,24 @@ class DiskLabels {
     std::optional<kept::Control> fallback =
         {};  // Durable before that. A scan takes it if the later one rots.
     std::optional<Held> held = {};
-    bool held_by_shard = false;  // So few are in doubt that the node holds those, and not the drive.
-    bool awaited = false;        // As in UnvouchedDrives.
   };
 
-  std::set<const storage::DiskLog*> InDoubtAlone(const wire::ShardNews& news, const kept::Shard& shard) const;
-  void HoldInDoubt(Drive& drive, const kept::Control& control);
-  std::optional<Stamp> OldestUnjudged(int shard) const;
-  uint32_t CountShardsInDoubt(const Drive& drive) const;
+  void SetApart(Drive& drive, kept::Control label, std::vector<storage::Listing> listings = {});
+  Drive& DriveOf(const storage::DiskLog* log) { return *std::ranges::find(drives_, log, &Drive::log); }
   void Tick();
   void Watch(Drive& drive, Duration still);
   void TakeBack(Drive& drive);
   void CountHeld();
   kept::Control LabelFor(const storage::DiskLog& log, kept::Control control) const;
   void EndRecovery();
-  void TakeFound(const kept::Allegiance& pool, int shard_count);
+  void TakeFound(const kept::Pool& pool, int shard_count);
   void Write();
   void ReportOldest();
   void AwaitLast(std::vector<storage::DiskLog*> awaited, std::function<void(bool)> done, Time until);
 
   io::Loop& loop_;
   Store::Disk& disk_;
+  const uint64_t pool_id_;
   const Hooks hooks_;
   const std::vector<storage::DiskLog*> logs_;
   std::vector<Drive> drives_;  // One for each.
@@ -116,13 +106,8 @@ class DiskLabels {
   io::Callback on_recovered_;
   size_t scanned_ = 0;
   std::vector<Found> found_;
-  // Those of this pool. Where one's control says `from_disk`, its replicas rest on that label.
+  // Those of its generation. Where one's control says `from_disk`, its replicas rest on that label.
   std::vector<Found> taken_;
-  UnvouchedDrives unvouched_;
-  StandIns stand_ins_;
-  std::map<uint32_t, uint64_t> doubted_before_;  // By shard, as its owner last said.
-  // It was kept by a run that had only labels to go by, and perhaps not these.
-  bool memory_rests_on_labels_ = false;
   uint64_t first_number_ = 1;
   uint64_t last_number_ = 0;
   Time next_label_ = kNever;  // Even if nothing is saved.

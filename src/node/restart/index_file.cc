@@ -14,8 +14,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr std::string_view kMagic = "RWKEPT\r\n";
-constexpr uint32_t kVersion = 1;
-constexpr uint32_t kVersionWithHolds = 2;
+constexpr uint32_t kVersion = 3;
 constexpr size_t kBytesPerWrite = kMiB;
 
 void Append(std::string& bytes, uint32_t number) {
@@ -24,10 +23,10 @@ void Append(std::string& bytes, uint32_t number) {
 
 }  // namespace
 
-IndexWriter::IndexWriter(bool with_holds)
+IndexWriter::IndexWriter()
     : file_(memfd_create("rangewell-index", MFD_CLOEXEC | MFD_ALLOW_SEALING)), unwritten_(kMagic) {
   if (!file_) error_ = errno;
-  Append(unwritten_, with_holds ? kVersionWithHolds : kVersion);
+  Append(unwritten_, kVersion);
 }
 
 void IndexWriter::Add(const google::protobuf::MessageLite& record) {
@@ -61,9 +60,9 @@ Result<IndexReader> IndexReader::Open(const io::Descriptor& file) {
   IndexReader reader(std::move(*mapped));
   if (!std::ranges::equal(reader.Take(kMagic.size()), std::as_bytes(std::span(kMagic))))
     return Status(Code::kCorrupt, "its index is damaged");
-  if (const uint32_t version = reader.TakeNumber(); version != kVersion && version != kVersionWithHolds) {
-    return Status(Code::kInvalid, fmt::format("its index has format {}, and this release reads {} and {}",
-                                              version, kVersion, kVersionWithHolds));
+  if (const uint32_t version = reader.TakeNumber(); version == 0 || version > kVersion) {
+    return Status(Code::kInvalid,
+                  fmt::format("its index has format {}, and this release reads 1 to {}", version, kVersion));
   }
   return reader;
 }

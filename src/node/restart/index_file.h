@@ -2,8 +2,8 @@
 //
 // It begins with the 8 bytes "RWKEPT\r\n" and the format's version. Then come the records of kept.proto, each
 // after its length and its CRC32C. These numbers have 4 bytes, little-endian. Every later release must open
-// version 1: tests/unit/node/kept-1 is a sample. Version 2 is the same, but has holds, which a release that
-// knows only version 1 would ignore.
+// version 1: tests/unit/node/kept-1 is a sample. Later versions have the same records, with fields
+// that an earlier release must not ignore.
 #pragma once
 
 #include <google/protobuf/message_lite.h>
@@ -18,7 +18,7 @@ namespace rangewell::node {
 
 class IndexWriter {
  public:
-  explicit IndexWriter(bool with_holds = false);
+  IndexWriter();
 
   void Add(const google::protobuf::MessageLite& record);
   Result<io::Descriptor> Finish();

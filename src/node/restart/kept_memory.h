@@ -19,6 +19,9 @@ using KeptMemory = std::vector<io::Descriptor>;
 Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::string& advertise,
                               kept::Control control);
 
+// The id of the pool whose replicas it has, or 0 if that is none or cannot be read.
+uint64_t PoolOf(const KeptMemory& memory);
+
 struct Restored {
   kept::Control control;
   uint64_t replicas_left = 0;  // By the predecessor.

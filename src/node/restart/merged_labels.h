@@ -1,8 +1,6 @@
 // One shard's state in a node whose replicas rest on several labels, and perhaps on its memory too.
 #pragma once
 
-#include <optional>
-
 #include "node/restart/kept.pb.h"
 #include "wire/fields.h"
 
@@ -12,8 +10,5 @@ inline Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.
 
 // The shard knows all that its latest label does, and may have missed any change since its earliest.
 void Merge(kept::Shard& shard, const kept::Shard& label);
-// For a shard that no owner has judged yet, once a drive's replicas have left it. `oldest` is of the labels
-// that remain, if any do.
-void Unmerge(kept::Shard& shard, std::optional<Stamp> oldest);
 
 }  // namespace rangewell::node

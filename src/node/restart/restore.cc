@@ -98,6 +98,13 @@ void Report(const ReplicaObserver& observer, ReplicaEvent::Kind kind, const Hold
 
 }  // namespace
 
+uint64_t PoolOf(const KeptMemory& memory) {
+  if (memory.empty()) return 0;
+  Result<IndexReader> index = IndexReader::Open(memory.front());
+  kept::Header header;
+  return index.ok() && index->Next(header) ? header.control().pool().id() : 0;
+}
+
 Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::shared_ptr<storage::Arena>& arena,
                                const std::string& advertise, const ReplicaObserver& observer) {
   Result<IndexReader> index = IndexReader::Open(memory.front());

@@ -111,7 +111,7 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
   *header.mutable_control() = std::move(control);
 
   // It gets a descriptor before any slab does.
-  IndexWriter index(std::ranges::any_of(header.control().shards(), &kept::Shard::has_hold));
+  IndexWriter index;
   KeptMemory memory(1);
   for (storage::Arena::SlabMemory& used : arena.TakeSlabsInUse()) {
     kept::Header::Slab& slab = *header.add_slabs();

@@ -140,11 +140,6 @@ void Store::Disk::WriteLabel(DiskLog& log, uint64_t number, const std::string& c
   });
 }
 
-storage::LiveSet Store::Disk::LiveOn(const DiskLog& log) {
-  std::lock_guard lock(store_.mutex_);
-  return tier_.LiveOn(log);
-}
-
 std::optional<storage::Scanned> Store::Disk::TakeLateScan(const DiskLog& log) {
   std::lock_guard lock(store_.mutex_);
   auto late = late_scans_.extract(&log);
@@ -167,17 +162,6 @@ void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& he
     tier_.EraseCopy(*replica);
     if (replica->memory == nullptr) store_.Lose(*replica, ReplicaEvent::kHeld);
   }
-}
-
-std::vector<storage::Listing> Store::Disk::ListOn(const DiskLog& log) {
-  std::vector<storage::Listing> listings;
-  for (const Holding& holding : store_.List()) {
-    std::lock_guard lock(store_.mutex_);
-    const Replica* replica = store_.FindPublished(holding.version);
-    const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
-    if (copy && &copy->log == &log) listings.push_back(ListingOf(*replica, *copy, /*used=*/false));
-  }
-  return listings;
 }
 
 void Store::Disk::Readmit(DiskLog& log, std::vector<storage::Listing> held) {

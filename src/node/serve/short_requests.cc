@@ -2,23 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/control/held_replicas.h"
 #include "node/store_disk.h"
 #include "storage/disk/disk_log.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
 namespace {
-
-wire::Answer CheckShardsLease(Store& store, const Version& version, Time now) {
-  if (store.leases().CoverAll(now)) return wire::OK;
-  if (store.HasExpired(version, now)) return wire::MISS;
-  const std::optional<std::string> key = store.KeyOf(version);
-  const auto relay = store.relays().Peek(version);
-  if (!key && !relay) return wire::MISS;
-  const auto covered = [&](const std::string& held) { return store.leases().Cover(StableHash(held), now); };
-  return (!key || covered(*key)) && (!relay || covered(relay->options().key)) ? wire::OK : wire::NO_LEASE;
-}
 
 void DropDamaged(Store& store, const Version& version) {
   if (store.disk() == nullptr || !store.disk()->FallBackOnDrive(version)) store.ReportDamage(version);
@@ -27,8 +16,13 @@ void DropDamaged(Store& store, const Version& version) {
 }  // namespace
 
 wire::Answer CheckLease(Store& store, const Version& version, Time now) {
-  const wire::Answer lease = CheckShardsLease(store, version, now);
-  return lease == wire::OK && StandingOf(store, version) == Holds::kOffered ? wire::NO_LEASE : lease;
+  if (store.leases().CoverAll(now)) return wire::OK;
+  if (store.HasExpired(version, now)) return wire::MISS;
+  const std::optional<std::string> key = store.KeyOf(version);
+  const auto relay = store.relays().Peek(version);
+  if (!key && !relay) return wire::MISS;
+  const auto covered = [&](const std::string& held) { return store.leases().Cover(StableHash(held), now); };
+  return (!key || covered(*key)) && (!relay || covered(relay->options().key)) ? wire::OK : wire::NO_LEASE;
 }
 
 wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version, Time now) {

@@ -51,10 +51,9 @@ void Namespaces::SetInMemory(const Replica& replica, bool in_memory) {
     AddCountedBytes(replica.mark(), in_memory ? replica.size : -replica.size, /*urgent=*/false);
 }
 
-void Namespaces::SetCharge(Replica& replica, Charge charge, bool held) {
+void Namespaces::SetCharge(Replica& replica, Charge charge) {
   SetInMemory(replica, false);
   replica.charge = charge;
-  replica.held = held;
   SetInMemory(replica, true);
 }
 

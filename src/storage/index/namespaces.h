@@ -40,8 +40,8 @@ class Namespaces {
   void SetInMemory(const Replica& replica, bool in_memory);
   // Before a replica in memory is given another set. Says whether it thereby begins to count.
   bool ChangeReplicaSet(const Replica& replica, const ReplicaSet& next);
-  void SetCharge(Replica& replica, Charge charge, bool held);  // For one in memory.
-  void CountGrowth(const Replica& replica, bool put);          // Or else it is leaving memory.
+  void SetCharge(Replica& replica, Charge charge);     // For one in memory.
+  void CountGrowth(const Replica& replica, bool put);  // Or else it is leaving memory.
   void CountHits(std::string_view key, const Version& version, uint32_t hits);
   void CountEviction(const Replica& replica) { ++At(replica.mark()).figures.evictions; }
 

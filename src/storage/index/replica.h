@@ -138,9 +138,8 @@ class Replica {
   bool leaving : 1 = false;
   bool outgoing : 1 = false;  // For the DiskTier.
   Charge charge : 2 = Charge::kFull;
-  bool held : 1 = false;  // For one in memory. It follows the node's holds after a moment.
 
-  bool exempt() const { return charge == Charge::kWaived || held; }  // From its namespace's quota.
+  bool exempt() const { return charge == Charge::kWaived; }  // From its namespace's quota.
 
  private:
   bool may_shed_ : 1 = false;

@@ -136,11 +136,11 @@ void History::Removed(const Call& remove) {
   if (++key.uploads_removed > in_doubt) violations_.Add("there was nothing to remove: {}", remove.ToString());
 }
 
-void History::PoolReplaced(uint64_t pool, Instant overlap_until) {
+void History::PoolReplaced(uint32_t generation, Instant overlap_until) {
   earlier_pool_until_ = std::max(earlier_pool_until_, overlap_until);
   for (Tenure* tenure : Open()) {
     tenure->until = pool_.now();
-    tenure->replaced_pool = pool;
+    tenure->replaced_generation = generation;
     tenure->Excuse(pool_.now());
   }
 }

@@ -42,8 +42,8 @@ struct Tenure {
   // A node that has missed a change to its shard, whose tombstone the log has lost since. It may drop its
   // replica once, unless that is the last. Only a story that has caused both says so.
   const Process* behind_the_log = nullptr;
-  std::map<const Process*, Instant> lost_with_the_log;  // When nodes dropped it as MissedChanges allows.
-  uint64_t replaced_pool = 0;  // Its pool, if the replacement of that is what ended it.
+  std::map<const Process*, Instant> lost_with_the_log;  // When nodes dropped it, as `recover` had ordered.
+  std::optional<uint32_t> replaced_generation;  // Its generation, if `init --replace` is what ended it.
   bool remove_asked = false;
 
   bool seen() const { return last_seen != -kForever; }
@@ -74,7 +74,7 @@ class History {
 
   // Ends every version so far. Each stays readable until the new pool changes its key. Nor need the new pool
   // keep a version that is ready by `overlap_until`, which an owner of the old one may yet acknowledge.
-  void PoolReplaced(uint64_t pool, Instant overlap_until);
+  void PoolReplaced(uint32_t generation, Instant overlap_until);
   bool OfAnEarlierPool(const Tenure& tenure) const { return tenure.ready <= earlier_pool_until_; }
 
   // In the order of their first commits, except that those which were given up by then come first.

@@ -8,8 +8,8 @@
 
 namespace rangewell::sim {
 
-// As `status` advises, if any stay held. They are then checked like any others.
-void ReleaseHeldReplicas(Simulation& simulation);
+// Until no server is halted, and no node stays out.
+void AwaitOperator(Simulation& simulation);
 
 // For when every fault is over and every call has ended. Surviving objects must get their replicas back and
 // be readable, every key must be writable and removable, and after that the nodes must be empty.

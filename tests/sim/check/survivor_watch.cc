@@ -19,11 +19,10 @@ void SurvivorWatch::Poll() {
     const bool cut = std::ranges::any_of(
         pool_.metas(), [&](const Program& meta) { return pool_.network().IsCutOff(node.id(), meta.id()); });
     if (cut || node.paused()) troubles_[node.id()].push_back(pool_.now());
-    if (!node.InDoubt()) continue;
+    if (!node.StaysOut()) continue;
     for (auto& [version, replicas] : replicas_) {
       for (Replica& replica : replicas) {
-        if (replica.node == &node && node.Doubts(version))
-          replica.doubted_until = pool_.now() + kPollInterval;
+        if (replica.node == &node) replica.doubted_until = pool_.now() + kPollInterval;
       }
     }
   }
@@ -114,7 +113,7 @@ void SurvivorWatch::CheckAcknowledgement(const Call& put) {
 
 void SurvivorWatch::CheckMiss(const Call& call, const Tenure& tenure) {
   for (const Replica* replica : SoundThroughout(tenure, call.start)) {
-    if (replica->doubted_until >= call.start || replica->node->Doubts(tenure.version)) continue;
+    if (replica->doubted_until >= call.start || replica->node->StaysOut()) continue;
     const Duration ever = TroubleOf(*replica->node, tenure.ready, call.end);
     if (ever >= kLongTrouble && history_.MayBeReplaced(tenure)) continue;
     const Duration lately = TroubleOf(*replica->node, call.start - kLately, call.end);

@@ -147,14 +147,13 @@ const Call& Story::PutUnheardAndRemove() {
   return put;
 }
 
-void Story::AcceptTheRiskFor(const std::string& key) {
-  const auto doubts = [&, version = Latest(key).version](const Program& node) {
-    return node.Doubts(version);
-  };
-  Until([&] { return std::ranges::any_of(sim->nodes(), doubts); });
-  sim->RunFor(5s);  // Until every shard has been repaired.
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
-  Until([&] { return std::ranges::none_of(sim->nodes(), doubts); });
+void Story::Recover(meta::RecoveryOptions::Unproved order) {
+  Until([&] { return sim->on_call().IsNeeded(); });
+  sim->RunFor(2 * kRenewalInterval);  // Until every server has read the halt.
+  const Result<meta::RecoveryPlan> plan = sim->Recover(order);
+  ASSERT_TRUE(plan.ok()) << plan.status().ToString();
+  ASSERT_EQ(plan->step, meta::RecoveryPlan::kReady) << plan->text;
+  sim->RunFor(2 * kRenewalInterval);
 }
 
 void Story::Until(const std::function<bool()>& condition) {

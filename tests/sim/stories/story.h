@@ -63,8 +63,11 @@ class Story : public testing::TestWithParam<int> {
   void ExcuseDrop(const Program& node, const std::string& key) {
     sim->truth().history().TenuresOf(key).back().behind_the_log = node.first_process;
   }
-  // Waits until a node holds the key back for want of witnesses, and has an operator forget those.
-  void AcceptTheRiskFor(const std::string& key);
+  // Waits until the pool needs an operator, who runs `rangewell recover`. It must carry its plan out, so
+  // without an order everything that answers must be proved.
+  void Recover(meta::RecoveryOptions::Unproved order = meta::RecoveryOptions::kAsk);
+  void RecoverAndKeep() { Recover(meta::RecoveryOptions::kKeep); }
+  void RecoverAndDrop() { Recover(meta::RecoveryOptions::kDrop); }
   // Decides the fate of the next transaction that writes to the log of the key's shard.
   void NextLogWrite(const std::string& key, LedgerService::Mishap mishap, Duration delay = 0s);
 

@@ -1,0 +1,13 @@
+// How the logs that earlier releases have stored are read.
+#pragma once
+
+#include "meta/log/log_state.h"
+
+namespace rangewell::meta {
+
+// Whether such a release had yet to finish repairing the log, or to judge it after a restore.
+bool AwaitedARepair(const wire::LogHead& head, const wire::PoolMap& map);
+
+void ReadEarlierFormat(LogState& log);
+
+}  // namespace rangewell::meta

@@ -1,0 +1,168 @@
+#include "meta/recovery/decision.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "meta/ownership/founding.h"
+#include "meta/ownership/settings.h"
+#include "meta/ownership/stored_map.h"
+#include "wire/fields.h"
+#include "wire/figures.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr size_t kMostListed = 20;
+
+Status CheckServers(const Survey& survey) {
+  if (const auto serving = std::ranges::find_if(survey.servers, &wire::ServerRoll::confirmed);
+      serving != survey.servers.end()) {
+    return {
+        Code::kInvalid,
+        fmt::format("the meta server {} is serving the pool, from another ledger than this: check --ledger, "
+                    "or stop that server if its ledger is the wrong one",
+                    serving->address())};
+  }
+  if (!survey.silent.empty()) {
+    return {Code::kUnavailable,
+            fmt::format("no answer from the meta servers {}, which may still be serving. Mend that, or make "
+                        "sure that they are stopped, and name each with --dead",
+                        fmt::join(survey.silent, ", "))};
+  }
+  if (survey.nodes.empty())
+    return {Code::kUnavailable,
+            "no node has answered, and only the nodes know the pool's history: start them"};
+  return {};
+}
+
+// The latest of the pool's maps that anyone has, with the latest quotas.
+wire::PoolMap LatestMap(const Survey& survey, const StoredMap& stored) {
+  std::vector<const wire::PoolMap*> maps;
+  maps.reserve(survey.servers.size() + 1);
+  for (const wire::ServerRoll& server : survey.servers) maps.push_back(&server.map());
+  if (stored.map && stored.map->pool_id() == survey.pool_id) maps.push_back(&*stored.map);
+  wire::PoolMap latest = *std::ranges::max(maps, {}, [](const wire::PoolMap* map) {
+    return std::pair(map->generation().number(), map->version());
+  });
+  const auto take_quotas = [&](const wire::PoolMap::Settings& settings) {
+    if (settings.quotas_revision() > latest.settings().quotas_revision())
+      CopyQuotas(settings, *latest.mutable_settings());
+  };
+  for (const wire::PoolMap* map : maps) {
+    take_quotas(map->settings());
+    latest.set_version(std::max(latest.version(), map->version()));
+  }
+  for (const RolledNode& node : survey.nodes) take_quotas(node.roll.quotas());
+  return latest;
+}
+
+Result<wire::PoolMap> NextMap(const Survey& survey, const wire::PoolMap& latest, const Proof& proof) {
+  const bool nodes_know_best = proof.shards != 0 && proof.generation.number() >= latest.generation().number();
+  const uint32_t shards = nodes_know_best ? proof.shards : latest.shards_size();
+  if (shards == 0 || shards > kMaxShards) {
+    return Status(Code::kInvalid,
+                  fmt::format("no node or meta server that has answered remembers the pool. Start those that "
+                              "do, or if it is new, run `rangewell init --pool-id {:016x}`",
+                              survey.pool_id));
+  }
+  wire::Generation generation;
+  generation.set_number(std::max(latest.generation().number(), proof.generation.number()) + 1);
+  for (const wire::ServerRoll& server : survey.servers)
+    generation.set_number(std::max(generation.number(), server.next_generation()));
+  generation.set_first_kept(std::max(latest.generation().first_kept(), proof.generation.first_kept()));
+  wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards, latest);
+  next.set_has_had_disks(latest.has_had_disks());
+  next.mutable_admissions()->set_parent(proof.generation.id());
+  for (const Stamp floor : proof.floors) wire::SetStamp(next.mutable_admissions()->add_floors(), floor);
+  return next;
+}
+
+std::vector<Decision::Unproved> ListUnproved(const Survey& survey, const wire::Generation& generation,
+                                             const std::function<bool(const wire::Stock&)>& enters) {
+  std::vector<Decision::Unproved> unproved;
+  for (const auto& [address, roll] : survey.nodes) {
+    for (const wire::Stock* stock : StocksOf(roll)) {
+      if (stock->replicas() > 0 && stock->generation().number() >= generation.first_kept() && !enters(*stock))
+        unproved.push_back({address, *stock});
+    }
+  }
+  std::ranges::stable_sort(unproved, {}, &Decision::Unproved::node);
+  return unproved;
+}
+
+std::string ExplainProof(const Survey& survey, const Decision& decision) {
+  const Proof& proof = decision.proof;
+  std::string text = fmt::format(
+      "The pool {:016x} is halted, since {}.\n{} meta servers and {} nodes have answered. {} of "
+      "those nodes are proved to have missed no change.\n",
+      survey.pool_id, decision.why_halted, survey.servers.size(), survey.nodes.size(), proof.proved.size());
+  if (proof.two_histories) text += "The nodes have followed two histories, so neither proves anything.\n";
+  if (proof.members_missing > 0) {
+    std::set<std::string> down;
+    for (const wire::ServerRoll& server : survey.servers)
+      down.insert(server.nodes_down().begin(), server.nodes_down().end());
+    for (const RolledNode& node : survey.nodes) down.erase(node.address);
+    text +=
+        fmt::format("{} of the nodes that last served are missing, or have lost their memory{}{}.\n",
+                    proof.members_missing, down.empty() ? "" : ". These are down: ", fmt::join(down, ", "));
+  }
+  for (const auto& quota : decision.map.settings().quotas()) {
+    text += fmt::format("The namespace {} has a quota of {} bytes.\n",
+                        wire::PrintableName(quota.name_space()), quota.bytes());
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<Decision> Decide(const Survey& survey, bool operators_word) {
+  if (survey.servers.empty())
+    return Status(Code::kUnavailable, "no meta server of the pool answers: start them, or check --pool");
+  const StoredMap stored = StoredMap::In(survey.page);
+  Decision decision{.why_halted = stored.FaultFor(survey.pool_id)};
+  if (stored.map && stored.map->pool_id() != survey.pool_id && !stored.IsACopy()) {
+    return Status(Code::kInvalid,
+                  decision.why_halted + ". That pool may be using it, so give this one an empty ledger");
+  }
+  if (stored.map && decision.why_halted.empty()) {
+    decision.why_halted = stored.map->halted();
+    if (decision.why_halted.empty()) {
+      const wire::Generation& generation = stored.map->generation();
+      decision.unproved = ListUnproved(survey, generation, [&](const wire::Stock& stock) {
+        return stock.generation().id() == generation.id() && !stock.doubted();
+      });
+      return decision;
+    }
+  }
+
+  if (Status servers = CheckServers(survey); !servers.ok()) return servers;
+  const wire::PoolMap latest = LatestMap(survey, stored);
+  decision.proof = Prove(survey.nodes, latest.generation().number(), operators_word);
+  Result<wire::PoolMap> next = NextMap(survey, latest, decision.proof);
+  if (!next.ok()) return next.status();
+  decision.map = std::move(*next);
+  decision.unproved = ListUnproved(survey, decision.map.generation(), [&](const wire::Stock& stock) {
+    return decision.proof.proved.contains(stock.name());
+  });
+  return decision;
+}
+
+std::string Explain(const Survey& survey, const Decision& decision) {
+  std::string text = decision.why_halted.empty()
+                         ? fmt::format("The ledger of the pool {:016x} is sound.\n", survey.pool_id)
+                         : ExplainProof(survey, decision);
+  if (decision.unproved.empty()) return text;
+  text += "Nothing proves that these have missed no remove:\n";
+  for (size_t i = 0; i < std::min(decision.unproved.size(), kMostListed); ++i) {
+    const auto& [node, stock] = decision.unproved[i];
+    text += fmt::format("  {}: {} replicas{}{}\n", node, stock.replicas(),
+                        stock.drive().empty() ? "" : " on ", stock.drive());
+  }
+  if (decision.unproved.size() > kMostListed)
+    text += fmt::format("  and {} more\n", decision.unproved.size() - kMostListed);
+  return text;
+}
+
+}  // namespace rangewell::meta

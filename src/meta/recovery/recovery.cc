@@ -1,0 +1,146 @@
+#include "meta/recovery/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "meta/ownership/founding.h"
+#include "meta/ownership/stored_map.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kTimeout = 2s;
+constexpr int kAttemptsToWrite = 8;
+
+void AddNames(google::protobuf::RepeatedField<uint64_t>& list, std::set<uint64_t> names) {
+  names.insert(list.begin(), list.end());
+  list.Assign(names.begin(), names.end());
+}
+
+std::string ExplainOrder(RecoveryOptions::Unproved order, const std::vector<std::string>& only) {
+  if (order == RecoveryOptions::kAsk) {
+    return "Bring back any nodes that are missing, and run this again. Or add --keep-unproved to serve those "
+           "replicas, at the risk that removed objects return, or --drop-unproved to give them up.\n";
+  }
+  return fmt::format("{} will be {}.{}\n",
+                     only.empty() ? "Those replicas" : fmt::format("Those of {}", fmt::join(only, ", ")),
+                     order == RecoveryOptions::kKeep ? "served, and removed objects may return" : "destroyed",
+                     only.empty() ? "" : " The others stay out.");
+}
+
+}  // namespace
+
+void Recovery::Plan(std::function<void(Result<RecoveryPlan>)> done) {
+  servers_ = {options_.pool_id, options_.servers, options_.dead, /*fence=*/0, options_.credentials};
+  planned_.reset();
+  ordered_.clear();
+  surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_,
+                                         [this, done = std::move(done)](const Result<Survey>& survey) {
+                                           done(survey.ok() ? MakePlan(*survey) : survey.status());
+                                         });
+}
+
+Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
+  Result<Decision> decision = Decide(survey, /*operators_word=*/true);
+  if (!decision.ok()) return decision.status();
+  RecoveryPlan plan{.text = Explain(survey, *decision),
+                    .halted = !decision->why_halted.empty(),
+                    .needs_operators_word = decision->proof.needs_operators_word};
+  for (const Decision::Unproved& unproved : decision->unproved) {
+    if (plan.unproved.empty() || plan.unproved.back() != unproved.node)
+      plan.unproved.push_back(unproved.node);
+  }
+  for (const std::string& node : options_.only) {
+    if (std::ranges::count(plan.unproved, node) == 0)
+      return Status(Code::kInvalid, fmt::format("no node at {} has shown anything that is unproved", node));
+  }
+  if (!plan.halted && decision->unproved.empty()) return plan;
+  if (!decision->unproved.empty()) plan.text += ExplainOrder(options_.unproved, options_.only);
+  plan.step = RecoveryPlan::kNeedsOrder;
+  if (!decision->unproved.empty() && options_.unproved == RecoveryOptions::kAsk) return plan;
+
+  plan.step = RecoveryPlan::kReady;
+  for (const auto& [node, stock] : decision->unproved) {
+    if (options_.only.empty() || std::ranges::count(options_.only, node) > 0) ordered_.insert(stock.name());
+  }
+  if (plan.halted && !survey.refusing.empty())
+    plan.text +=
+        fmt::format("Go on only if the meta servers {} are dead.\n", fmt::join(survey.refusing, ", "));
+  if (plan.needs_operators_word)
+    plan.text +=
+        "The leases have run out, so go on only if no other nodes have served since these last did.\n";
+  if (plan.halted) plan.text += "A new log will begin. Puts and removes resume about 15 s later.\n";
+
+  servers_.pool_id = survey.pool_id;
+  servers_.servers.clear();
+  for (const wire::ServerRoll& server : survey.servers) servers_.servers.push_back(server.address());
+  servers_.dead.insert(servers_.dead.end(), survey.refusing.begin(), survey.refusing.end());
+  servers_.fence = decision->map.generation().number();
+  if (const auto map = StoredMap::In(survey.page).map) generation_seen_ = map->generation().id();
+  planned_ = std::move(*decision);
+  return plan;
+}
+
+// The fence ends the renewal of leases, and so reads. It therefore comes only once the operator has agreed.
+void Recovery::CarryOut(std::function<void(Status)> done) {
+  if (!planned_) return done({Code::kInvalid, "there is no plan to carry out"});
+  done_ = std::move(done);
+  if (planned_->why_halted.empty()) return Write(kAttemptsToWrite);
+  surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_, [this](const Result<Survey>& survey) {
+    const Status prepared = survey.ok() ? PrepareGeneration(*survey) : survey.status();
+    prepared.ok() ? Write(kAttemptsToWrite) : done_(prepared);
+  });
+}
+
+// What has lost its proof since the plan, or was not in it, stays out.
+Status Recovery::PrepareGeneration(const Survey& survey) {
+  Result<Decision> decision = Decide(survey, planned_ && planned_->proof.needs_operators_word);
+  if (!decision.ok()) return decision.status();
+  if (decision->why_halted.empty() || decision->map.generation().number() != servers_.fence ||
+      !survey.refusing.empty())
+    return {Code::kUnavailable,
+            "the pool has changed since the plan was made: run `rangewell recover` again"};
+  wire::PoolMap& next = next_.emplace(std::move(decision->map));
+  next.mutable_generation()->set_id(loop_.Random() | 1);
+  Admit(*next.mutable_admissions(), decision->proof.proved);
+  return {};
+}
+
+// Proof comes before an order to drop, as it does at the node.
+void Recovery::Admit(wire::Admissions& admissions, const std::set<uint64_t>& proved) const {
+  AddNames(*admissions.mutable_kept(), proved);
+  AddNames(*(options_.unproved == RecoveryOptions::kKeep ? admissions.mutable_kept()
+                                                         : admissions.mutable_dropped()),
+           ordered_);
+}
+
+void Recovery::Write(int attempts_left) {
+  auto read = [this, attempts_left](std::optional<ledger::Page> page) {
+    if (attempts_left == 0)
+      return done_(
+          {Code::kUnavailable, "the ledger takes no writes: check it, and run `rangewell recover` again"});
+    if (!page) return Write(attempts_left - 1);
+    const StoredMap stored = StoredMap::In(*page);
+    const uint64_t generation = stored.map ? stored.map->generation().id() : generation_seen_;
+    if (next_ && generation == next_->generation().id()) return done_({});
+    if (generation != generation_seen_ || (!next_ && !stored.FaultFor(servers_.pool_id).empty()))
+      return done_({Code::kUnavailable, "the ledger has changed meanwhile: run `rangewell recover` again"});
+
+    ledger::Transaction transaction{.urgent = true};
+    if (next_) {
+      transaction = BeginGeneration(*page, *next_, loop_.Random());
+    } else {
+      wire::PoolMap amended = stored.map.value_or(wire::PoolMap());
+      Admit(*amended.mutable_admissions(), {});
+      stored.Replace(std::move(amended), loop_.Random(), transaction);
+    }
+    ledger_.Apply(std::move(transaction), kTimeout,
+                  lifetime_.Guard([this, attempts_left](ledger::Commit commit) {
+                    commit.outcome == ledger::Outcome::kCommitted ? done_({}) : Write(attempts_left - 1);
+                  }));
+  };
+  ledger_.Read(StoredMap::Scan(), kTimeout, lifetime_.Guard(std::move(read)));
+}
+
+}  // namespace rangewell::meta

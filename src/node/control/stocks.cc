@@ -1,0 +1,59 @@
+#include "node/control/stocks.h"
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "wire/fields.h"
+#include "wire/generation.h"
+
+namespace rangewell::node {
+namespace {
+
+bool IsAboveTheFloors(const kept::Control& control, const wire::Admissions& admissions) {
+  const auto above = [](const kept::Shard& shard, const wire::StampId& floor) {
+    return !shard.from_disk() && wire::StampOf(shard.synced()) >= wire::StampOf(floor);
+  };
+  return !control.doubted() && control.pool().generation().id() == admissions.parent() &&
+         std::ranges::equal(control.shards(), admissions.floors(), above);
+}
+
+}  // namespace
+
+wire::Stock StockOf(const kept::Control& control, uint64_t replicas, uint64_t drive) {
+  std::string state = std::to_string(control.pool().generation().id());
+  for (const kept::Shard& shard : control.shards()) state += shard.last_lease().SerializeAsString();
+  wire::Stock stock;
+  stock.set_name(StableHash(state) ^ control.incarnation() ^ drive);
+  *stock.mutable_generation() = control.pool().generation();
+  stock.set_shard_count(control.shards_size());
+  stock.set_replicas(replicas);
+  stock.set_doubted(control.doubted());
+  return stock;
+}
+
+bool IsIn(const kept::Control& control, const wire::Generation& generation) {
+  return control.pool().generation().id() == generation.id() && !control.doubted();
+}
+
+Entry EntryOf(const wire::Stock& stock, const kept::Control& control, const wire::MetaHeartbeat& server) {
+  if (wire::Contradicts(stock.generation(), server.generation())) return Entry::kNotYet;
+  if (stock.generation().number() < server.generation().first_kept()) return Entry::kEmpty;
+  const wire::Admissions& admissions = server.admissions();
+  const bool kept = std::ranges::count(admissions.kept(), stock.name()) > 0 ||
+                    (stock.drive().empty() && IsAboveTheFloors(control, admissions));
+  if (kept && stock.shard_count() == server.shard_count()) return Entry::kWithReplicas;
+  return stock.replicas() == 0 || std::ranges::count(admissions.dropped(), stock.name()) > 0 ? Entry::kEmpty
+                                                                                             : Entry::kNotYet;
+}
+
+void Enter(kept::Control& control, const wire::Generation& generation) {
+  control.clear_doubted();
+  if (IsIn(control, generation)) return;
+  *control.mutable_pool()->mutable_generation() = generation;
+  for (kept::Shard& shard : *control.mutable_shards()) {
+    shard.clear_mark();
+    wire::SetStamp(shard.mutable_last_lease(), wire::StartOf(generation));
+  }
+}
+
+}  // namespace rangewell::node
