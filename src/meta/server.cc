@@ -20,6 +20,7 @@ constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
 wire::Admissions AdmissionsOf(const std::vector<uint64_t>& stocks, const wire::Admissions& all) {
   wire::Admissions theirs;
   for (const uint64_t name : stocks) {
+    if (std::ranges::binary_search(all.proved(), name)) theirs.add_proved(name);
     if (std::ranges::binary_search(all.kept(), name)) theirs.add_kept(name);
     if (std::ranges::binary_search(all.dropped(), name)) theirs.add_dropped(name);
   }

@@ -399,6 +399,7 @@ void Membership::Amend(const StoredMap& stored) {
   for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
   next.set_settled(true);
   if (next.has_admissions() && loop_.Now() - kAdmissionsStandFor > admissions_seen_) {
+    next.mutable_admissions()->clear_proved();
     next.mutable_admissions()->clear_kept();
     next.mutable_admissions()->clear_dropped();
   }

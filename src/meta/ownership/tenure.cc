@@ -114,7 +114,8 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
     if (was_silent) NoteKnown(node.id);
     return;
   }
-  if (!views_.IsOnRoster(node, MemorySyncedOf(report))) attachments_[node.id].state = Attachment::kToReset;
+  if (!report.kept_by_order() && !views_.IsOnRoster(node, MemorySyncedOf(report)))
+    attachments_[node.id].state = Attachment::kToReset;
 }
 
 void Tenure::NoteKnown(NodeId node) {

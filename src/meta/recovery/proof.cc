@@ -38,7 +38,15 @@ std::optional<size_t> CountMissing(const wire::Mark& latest, const Rolls& rolls,
   return missing;
 }
 
-// Gives the shard's floor, if that is known.
+// Stricter than a server's test, which has a ledger that nothing has yet cast doubt on.
+bool Remembers(const LogState& log, const wire::Position& entry) {
+  return entry.term() == 0 || std::ranges::any_of(log.head.history(), [&](const wire::Position& last) {
+           return last.term() == entry.term() && last.index() >= entry.index();
+         });
+}
+
+// Gives the shard's floor, if that is known. An operator cannot speak for a node that has lost its marks: its
+// earlier run may have served with others.
 std::optional<Stamp> CallRoll(const Rolls& rolls, int shard, bool operators_word, Proof& proof) {
   const auto progress = [&](const wire::NodeRoll* roll) {
     const wire::Position& position = roll->shards(shard).mark().position();
@@ -48,8 +56,9 @@ std::optional<Stamp> CallRoll(const Rolls& rolls, int shard, bool operators_word
   const LogState log = LogState::Of(latest);
   bool leased = false;
   for (const wire::NodeRoll* roll : rolls) {
-    proof.two_histories |= !log.Has(roll->shards(shard).mark().position());
+    proof.two_histories |= !Remembers(log, roll->shards(shard).mark().position());
     leased |= roll->shards(shard).leased();
+    operators_word &= roll->shards(shard).has_synced() && roll->shards(shard).mark().position().term() != 0;
   }
   const std::optional<size_t> missing = CountMissing(latest, rolls, shard);
   proof.members_missing = std::max(proof.members_missing, missing.value_or(0));
@@ -100,7 +109,7 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
   std::vector<std::optional<Stamp>> floors;
   floors.reserve(proof.shards);
   for (int shard = 0; std::cmp_less(shard, proof.shards); ++shard)
-    floors.push_back(CallRoll(rolls, shard, operators_word, proof));
+    floors.push_back(CallRoll(rolls, shard, operators_word && rolls.size() == nodes.size(), proof));
   if (proof.two_histories) {
     proof.needs_operators_word = false;
     return proof;

@@ -32,7 +32,7 @@ std::string ExplainOrder(RecoveryOptions::Unproved order, const std::vector<std:
 }  // namespace
 
 void Recovery::Plan(std::function<void(Result<RecoveryPlan>)> done) {
-  servers_ = {options_.pool_id, options_.servers, options_.dead, /*fence=*/0, options_.credentials};
+  servers_ = {options_.pool_id, options_.servers, options_.dead, options_.credentials};
   planned_.reset();
   ordered_.clear();
   surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_,
@@ -77,7 +77,7 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
   for (const wire::ServerRoll& server : survey.servers) servers_.servers.push_back(server.address());
   servers_.dead.insert(servers_.dead.end(), survey.refusing.begin(), survey.refusing.end());
   servers_.fence = decision->map.generation().number();
-  if (const auto map = StoredMap::In(survey.page).map) generation_seen_ = map->generation().id();
+  servers_.generation = GenerationIn(survey.page);
   planned_ = std::move(*decision);
   return plan;
 }
@@ -107,9 +107,9 @@ Status Recovery::PrepareGeneration(const Survey& survey) {
   return {};
 }
 
-// Proof comes before an order to drop, as it does at the node.
+// At a node, proof comes before any order.
 void Recovery::Admit(wire::Admissions& admissions, const std::set<uint64_t>& proved) const {
-  AddNames(*admissions.mutable_kept(), proved);
+  AddNames(*admissions.mutable_proved(), proved);
   AddNames(*(options_.unproved == RecoveryOptions::kKeep ? admissions.mutable_kept()
                                                          : admissions.mutable_dropped()),
            ordered_);
@@ -122,9 +122,8 @@ void Recovery::Write(int attempts_left) {
           {Code::kUnavailable, "the ledger takes no writes: check it, and run `rangewell recover` again"});
     if (!page) return Write(attempts_left - 1);
     const StoredMap stored = StoredMap::In(*page);
-    const uint64_t generation = stored.map ? stored.map->generation().id() : generation_seen_;
-    if (next_ && generation == next_->generation().id()) return done_({});
-    if (generation != generation_seen_ || (!next_ && !stored.FaultFor(servers_.pool_id).empty()))
+    if (next_ && GenerationIn(*page) == next_->generation().id()) return done_({});
+    if (GenerationIn(*page) != servers_.generation || (!next_ && !stored.FaultFor(servers_.pool_id).empty()))
       return done_({Code::kUnavailable, "the ledger has changed meanwhile: run `rangewell recover` again"});
 
     ledger::Transaction transaction{.urgent = true};

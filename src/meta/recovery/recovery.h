@@ -62,7 +62,6 @@ class Recovery {
   Surveyor::Options servers_;
   std::optional<Decision> planned_;
   std::set<uint64_t> ordered_;  // The names of stocks.
-  uint64_t generation_seen_ = 0;
 
   std::optional<wire::PoolMap> next_;  // The first map of the generation that is to begin.
   Lifetime lifetime_;

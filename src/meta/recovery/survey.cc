@@ -15,6 +15,11 @@ constexpr size_t kAttemptsPerNode = 2;
 
 }  // namespace
 
+std::optional<uint64_t> GenerationIn(const ledger::Page& page) {
+  const std::optional<wire::PoolMap> map = StoredMap::In(page).map;
+  return map ? std::optional(map->generation().id()) : std::nullopt;
+}
+
 Surveyor::Surveyor(io::Loop& loop, ledger::Ledger& ledger, Options options,
                    std::function<void(Result<Survey>)> done)
     : loop_(loop),
@@ -24,6 +29,9 @@ Surveyor::Surveyor(io::Loop& loop, ledger::Ledger& ledger, Options options,
       survey_{.pool_id = options_.pool_id} {
   ledger.Read(StoredMap::Scan(), kTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
     if (!page) return End(Status(Code::kUnavailable, "the ledger does not answer: check that it is running"));
+    if (options_.fence != 0 && GenerationIn(*page) != options_.generation)
+      return End(
+          Status(Code::kUnavailable, "the ledger has changed meanwhile: run `rangewell recover` again"));
     survey_.page = std::move(*page);
     for (const std::string& address : options_.servers) AddServer(address);
     if (const auto map = StoredMap::In(survey_.page).map; map && options_.servers.empty()) {

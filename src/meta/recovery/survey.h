@@ -30,6 +30,8 @@ struct Survey {
   std::vector<RolledNode> nodes;
 };
 
+std::optional<uint64_t> GenerationIn(const ledger::Page& page);  // Its id, if there is a map.
+
 // Takes one survey. No node is asked while a server that it knows of has yet to be.
 class Surveyor {
  public:
@@ -37,8 +39,10 @@ class Surveyor {
     uint64_t pool_id = 0;  // 0 for that of the servers, or without any for the ledger's.
     std::vector<std::string> servers;
     std::vector<std::string> dead;  // They are not asked.
-    uint32_t fence = 0;             // As in a RollCall.
     access::CredentialsPtr credentials = nullptr;
+    // As in a RollCall. No server is fenced unless the ledger still has this generation.
+    uint32_t fence = 0;
+    std::optional<uint64_t> generation = {};
   };
 
   Surveyor(io::Loop& loop, ledger::Ledger& ledger, Options options, std::function<void(Result<Survey>)> done);

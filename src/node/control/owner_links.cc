@@ -359,7 +359,7 @@ void OwnerLinks::FollowGeneration(Link& link) {
   if (!has_pool() && std::ranges::any_of(server.news(), &wire::ShardNews::term)) JoinPool(server);
   if (!has_pool() || IsInGenerationOf(link)) return;
 
-  const kept::Control saved = Save();
+  kept::Control saved = Save();
   const wire::Stock memory = MemoryStock(saved);
   const Entry entry = EntryOf(memory, saved, server);
   if (!wire::Contradicts(memory.generation(), server.generation())) traffic_.stays_out = true;
@@ -370,13 +370,14 @@ void OwnerLinks::FollowGeneration(Link& link) {
     DropEverything();
     shards_ = ShardTable(server.shard_count());
     store_.SetShardCount(shards_.size());
-  } else if (server.generation().id() != pool_.generation().id()) {
-    shards_.Enter(wire::StartOf(server.generation()));
+  } else {
+    Enter(saved, server.generation(), entry);
+    shards_.Enter(saved);
   }
   spdlog::info("entering the pool's generation {}", server.generation().number());
   *pool_.mutable_generation() = server.generation();
   traffic_.stays_out = doubted_ = false;
-  if (disk_labels_) disk_labels_->EnterWithMemory(pool_.generation(), entry == Entry::kWithReplicas);
+  if (disk_labels_) disk_labels_->EnterWithMemory(pool_.generation(), entry);
   SetLeases();
   RenewLeases();
 }

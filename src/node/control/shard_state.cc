@@ -22,6 +22,7 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       synced_(wire::StampOf(saved.synced())),
       last_lease_(wire::StampOf(saved.last_lease())),
       from_disk_(saved.from_disk()),
+      kept_by_order_(saved.kept_by_order()),
       mark_(saved.mark()) {
   if (saved.has_memory_synced()) memory_synced_ = wire::StampOf(saved.memory_synced());
 }
@@ -36,6 +37,7 @@ kept::Shard ShardState::Save() const {
   wire::SetStamp(saved.mutable_synced(), synced_);
   wire::SetStamp(saved.mutable_last_lease(), last_lease_);
   saved.set_from_disk(from_disk_);
+  saved.set_kept_by_order(kept_by_order_);
   if (memory_synced_) wire::SetStamp(saved.mutable_memory_synced(), *memory_synced_);
   *saved.mutable_mark() = mark_;
   return saved;
@@ -47,12 +49,11 @@ ShardState ShardState::Rejoined(const kept::Shard& joined) const {
   return state;
 }
 
-void ShardState::Enter(Stamp start) {
-  mark_.Clear();
-  view_ = 0;
-  label_ = Stamp();
-  synced_ = last_lease_ = start;
-  if (memory_synced_) memory_synced_ = start;
+ShardState ShardState::Entered(const kept::Shard& entered) const {
+  ShardState state(entered, /*damaged=*/false);
+  state.granted_ = granted_;
+  state.renewed_until_ = renewed_until_;
+  return state;
 }
 
 wire::NodeRoll::Shard ShardState::Roll(Time now) const {
@@ -88,6 +89,7 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     if (news.reset()) Reset();
     report.set_kind(wire::ShardReport::ATTACHED);
     report.set_from_disk(from_disk_);
+    report.set_kept_by_order(kept_by_order_);
     if (memory_synced_) wire::SetStamp(report.mutable_memory_synced(), *memory_synced_);
     if (label_) wire::SetStamp(report.mutable_label(), *label_);
     report.set_empty(!listed_);
@@ -131,7 +133,7 @@ void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   Grant(asked);
   synced_at_ = asked;
   synced_ = last_lease_ = {epoch_, owner_clock_ns};
-  from_disk_ = false;
+  from_disk_ = kept_by_order_ = false;
   memory_synced_.reset();
 }
 
@@ -165,7 +167,7 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
 bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
   const bool was_away = std::exchange(listed_, true) && now >= lease_ends();
   const auto catch_up = [&](Stamp& synced, Stamp base) {
-    const bool behind = was_away && synced < base;
+    const bool behind = was_away && !kept_by_order_ && synced < base;
     synced = std::max(synced, base);
     if (behind) emptied_in_ = epoch_;
     return behind;

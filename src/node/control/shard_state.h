@@ -19,9 +19,8 @@ class ShardState {
   // It has no lease, and no poll can give it one. But it still votes, so that other nodes keep theirs.
   ShardState Rejoined(const kept::Shard& joined) const;
 
-  // Into the generation that begins at `start`. It keeps its lease, which the new owner will wait for or
-  // extend.
-  void Enter(Stamp start);
+  // In a later generation. It has no view, but keeps its lease, which the new owner waits for or extends.
+  ShardState Entered(const kept::Shard& entered) const;
   wire::NodeRoll::Shard Roll(Time now) const;
 
   uint64_t epoch() const { return epoch_; }
@@ -69,8 +68,9 @@ class ShardState {
   uint64_t emptied_in_ = 0;
   Stamp synced_;
   Stamp last_lease_;        // The same, but it is never raised to a base.
-  bool from_disk_ = false;  // This and the next are as in a ShardReport.
+  bool from_disk_ = false;  // This and the next two are as in a ShardReport.
   std::optional<Stamp> memory_synced_;
+  bool kept_by_order_ = false;
   std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
 

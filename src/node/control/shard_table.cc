@@ -29,8 +29,8 @@ void ShardTable::Rejoin(const kept::Control& joined) {
   for (int i = 0; Shard & shard : shards_) shard = {shard.state.Rejoined(joined.shards(i++))};
 }
 
-void ShardTable::Enter(Stamp start) {
-  for (Shard& shard : shards_) shard.state.Enter(start);
+void ShardTable::Enter(const kept::Control& entered) {
+  for (int i = 0; Shard & shard : shards_) shard = {shard.state.Entered(entered.shards(i++))};
 }
 
 void ShardTable::AddTo(wire::NodeRoll& roll, Time now) const {

@@ -29,7 +29,7 @@ class ShardTable {
   void Save(kept::Control& saved) const;
   void Rejoin(const kept::Control& joined);  // As in DiskLabels::Hooks.
   // These two are as for a ShardState.
-  void Enter(Stamp start);
+  void Enter(const kept::Control& entered);
   void AddTo(wire::NodeRoll& roll, Time now) const;
 
   size_t size() const { return shards_.size(); }

@@ -39,20 +39,27 @@ Entry EntryOf(const wire::Stock& stock, const kept::Control& control, const wire
   if (wire::Contradicts(stock.generation(), server.generation())) return Entry::kNotYet;
   if (stock.generation().number() < server.generation().first_kept()) return Entry::kEmpty;
   const wire::Admissions& admissions = server.admissions();
-  const bool kept = std::ranges::count(admissions.kept(), stock.name()) > 0 ||
-                    (stock.drive().empty() && IsAboveTheFloors(control, admissions));
-  if (kept && stock.shard_count() == server.shard_count()) return Entry::kWithReplicas;
-  return stock.replicas() == 0 || std::ranges::count(admissions.dropped(), stock.name()) > 0 ? Entry::kEmpty
-                                                                                             : Entry::kNotYet;
+  const auto among = [&](const auto& names) { return std::ranges::count(names, stock.name()) > 0; };
+  if (stock.shard_count() == server.shard_count()) {
+    if (among(admissions.proved()) || (stock.drive().empty() && IsAboveTheFloors(control, admissions)))
+      return Entry::kProved;
+    if (among(admissions.kept())) return Entry::kKeptByOrder;
+  }
+  return stock.replicas() == 0 || among(admissions.dropped()) ? Entry::kEmpty : Entry::kNotYet;
 }
 
-void Enter(kept::Control& control, const wire::Generation& generation) {
+void Enter(kept::Control& control, const wire::Generation& generation, Entry entry) {
+  const bool is_later = control.pool().generation().id() != generation.id();
   control.clear_doubted();
-  if (IsIn(control, generation)) return;
   *control.mutable_pool()->mutable_generation() = generation;
   for (kept::Shard& shard : *control.mutable_shards()) {
+    shard.set_kept_by_order(entry == Entry::kKeptByOrder);
+    if (!is_later) continue;
     shard.clear_mark();
-    wire::SetStamp(shard.mutable_last_lease(), wire::StartOf(generation));
+    const Stamp start = wire::StartOf(generation);
+    wire::SetStamp(shard.mutable_last_lease(), start);
+    wire::SetStamp(shard.mutable_synced(), start);
+    if (shard.has_memory_synced()) wire::SetStamp(shard.mutable_memory_synced(), start);
   }
 }
 

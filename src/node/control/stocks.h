@@ -11,11 +11,11 @@ wire::Stock StockOf(const kept::Control& control, uint64_t replicas, uint64_t dr
 
 bool IsIn(const kept::Control& control, const wire::Generation& generation);
 
-enum class Entry : uint8_t { kNotYet, kWithReplicas, kEmpty };
+enum class Entry : uint8_t { kNotYet, kEmpty, kProved, kKeptByOrder };
 // For a stock that is not in the generation of that server.
 Entry EntryOf(const wire::Stock& stock, const kept::Control& control, const wire::MetaHeartbeat& server);
 
-// The state of a drive that enters with its replicas. It has missed whatever that generation has changed.
-void Enter(kept::Control& control, const wire::Generation& generation);
+// The state of a stock that enters with its replicas. It has missed whatever that generation has changed.
+void Enter(kept::Control& control, const wire::Generation& generation, Entry entry);
 
 }  // namespace rangewell::node

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/control/stocks.h"
 #include "node/restart/label_control.h"
 #include "node/restart/merged_labels.h"
 #include "node/store_disk.h"
@@ -42,7 +41,7 @@ bool KeepsReplicas(const storage::DiskLog& log, kept::Control& label, size_t rep
                    const wire::MetaHeartbeat& server) {
   if (replicas == 0 || IsIn(label, server.generation())) return true;
   const Entry entry = EntryOf(StockOn(log, label, replicas), label, server);
-  if (entry == Entry::kWithReplicas) Enter(label, server.generation());
+  if (entry > Entry::kEmpty) Enter(label, server.generation(), entry);
   if (entry == Entry::kEmpty)
     spdlog::warn("dropping the {} replicas on {}, as an operator has ordered", replicas, log.name());
   return entry != Entry::kEmpty;
@@ -142,9 +141,9 @@ void DiskLabels::TakeAdmissions(const wire::MetaHeartbeat& server) {
   }
 }
 
-void DiskLabels::EnterWithMemory(const wire::Generation& generation, bool kept) {
-  if (!kept) taken_.clear();
-  for (Found& found : taken_) Enter(found.control, generation);
+void DiskLabels::EnterWithMemory(const wire::Generation& generation, Entry entry) {
+  if (entry == Entry::kEmpty) taken_.clear();
+  for (Found& found : taken_) Enter(found.control, generation, entry);
   next_label_ = loop_.Now();
 }
 
@@ -193,7 +192,7 @@ void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
   for (Found& found : taken_) {
     kept::Shard& label = *found.control.mutable_shards(static_cast<int>(shard));
     if (!label.from_disk()) continue;
-    if (label.has_last_lease() && LastLeaseOf(label) >= oldest_label) continue;
+    if (label.kept_by_order() || (label.has_last_lease() && LastLeaseOf(label) >= oldest_label)) continue;
     if (!std::exchange(found.refused, true)) {
       spdlog::warn(
           "dropping replicas on {}, since the pool no longer knows which changes that disk has missed",

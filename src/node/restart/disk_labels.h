@@ -11,7 +11,7 @@
 #pragma once
 
 #include "io/loop.h"
-#include "node/restart/kept.pb.h"
+#include "node/control/stocks.h"
 #include "node/store.h"
 #include "storage/disk/format.h"
 
@@ -45,8 +45,8 @@ class DiskLabels {
   // The drives of this pool that have replicas, and that the node has not taken in.
   void ListApart(google::protobuf::RepeatedPtrField<wire::Stock>& stocks) const;
   void TakeAdmissions(const wire::MetaHeartbeat& server);  // For those.
-  // The node's memory has entered it, with the replicas of the other drives, or having dropped them.
-  void EnterWithMemory(const wire::Generation& generation, bool kept);
+  // The node's memory has entered it, and so have the drives that it has taken in.
+  void EnterWithMemory(const wire::Generation& generation, Entry entry);
 
   // Whether the node has so lately started without a drive that what it lacks must not be a miss yet.
   bool AwaitsDrive() const { return loop_.Now() < awaits_until_; }

@@ -9,6 +9,7 @@ std::string EncodeLabelControl(kept::Control control) {
   for (kept::Shard& shard : *control.mutable_shards()) {
     shard.mutable_mark()->clear_views();
     shard.mutable_mark()->clear_history();
+    shard.clear_kept_by_order();
   }
   return control.SerializeAsString();
 }

@@ -8,6 +8,7 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
     *shard.mutable_synced() = label.last_lease();
   shard.set_from_disk(true);
   shard.set_listed(true);
+  if (label.kept_by_order()) shard.set_kept_by_order(true);
   if (label.epoch() > shard.epoch()) {
     shard.set_epoch(label.epoch());
     shard.set_term(label.term());
