@@ -21,7 +21,7 @@ bool Operator::IsNeeded() const {
 void Operator::LookSoon() {
   pool_.scheduler().After(patient_ && IsNeeded() ? pool_.dice().Magnitude(100ms, 20s) : 1s, [this] {
     if (!IsNeeded()) return LookSoon();
-    Recover(RecoveryOptions::kAsk, {}, [this](const Result<RecoveryPlan>& plan) {
+    Recover(RecoveryOptions::kAsk, {}, /*operators_word=*/true, [this](const Result<RecoveryPlan>& plan) {
       const bool must_choose = plan.ok() && plan->step == RecoveryPlan::kNeedsOrder;
       must_choose && (!patient_ || pool_.dice().Percent(50)) ? Choose(*plan) : LookSoon();
     });
@@ -35,7 +35,7 @@ void Operator::Choose(const RecoveryPlan& plan) {
       harmless.push_back(node.address);
   }
   const bool keep = !harmless.empty();
-  Recover(keep ? RecoveryOptions::kKeep : RecoveryOptions::kDrop, keep ? harmless : plan.unproved,
+  Recover(keep ? RecoveryOptions::kKeep : RecoveryOptions::kDrop, keep ? harmless : plan.unproved, /*operators_word=*/true,
           [this](const Result<RecoveryPlan>&) { LookSoon(); });
 }
 
@@ -51,9 +51,9 @@ bool Operator::HasOnlyCurrentVersions(Program& node) {
   });
 }
 
-void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string> only,
+void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string> only, bool operators_word,
                        const std::function<void(Result<RecoveryPlan>)>& done) {
-  RecoveryOptions options{.pool_id = Pool::kId, .servers = {}, .unproved = order, .only = std::move(only)};
+  RecoveryOptions options{.pool_id = Pool::kId, .servers = {}, .unproved = order, .only = std::move(only), .leases_only = !operators_word};
   for (const Program& meta : pool_.metas()) {
     if (meta.process != nullptr) (meta.running() ? options.servers : options.dead).push_back(meta.address);
   }

@@ -17,7 +17,7 @@ class Operator {
   bool IsNeeded() const;
 
   // One run of `rangewell recover --yes`. `done` is given its plan, or why that was not carried out.
-  void Recover(meta::RecoveryOptions::Unproved order, std::vector<std::string> only,
+  void Recover(meta::RecoveryOptions::Unproved order, std::vector<std::string> only, bool operators_word,
                const std::function<void(Result<meta::RecoveryPlan>)>& done);
 
   uint64_t recoveries() const { return recoveries_; }

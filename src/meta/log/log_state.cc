@@ -28,7 +28,7 @@ LogState LogState::Of(const wire::Mark& mark) {
 // Nodes of an earlier generation may still have leases, and may bring replicas in their memory or on disks.
 LogState LogState::FirstOf(const wire::Generation& generation) {
   LogState log;
-  if (generation.number() > 0) log.head.add_views()->mutable_id()->set_term(generation.id());
+  if (generation.waits()) log.head.add_views()->mutable_id()->set_term(generation.id());
   if (wire::Inherits(generation)) wire::SetStamp(log.head.mutable_checkpoint(), wire::StartOf(generation));
   return log;
 }

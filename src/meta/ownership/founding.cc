@@ -8,7 +8,6 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kTimeout = 2s;
-constexpr uint32_t kDefaultShards = 256;
 
 Result<wire::PoolMap> NewPool(const StoredMap& old, const Founding& founding, io::Loop& loop) {
   if (!old.absent()) {
@@ -21,6 +20,7 @@ Result<wire::PoolMap> NewPool(const StoredMap& old, const Founding& founding, io
   }
   wire::Generation generation;
   generation.set_id(loop.Random() | 1);
+  generation.set_waits(founding.pool_id != 0 && !founding.id_is_new);
   return FirstMapOf(founding.pool_id != 0 ? founding.pool_id : loop.Random() | 1, generation,
                     founding.shards != 0 ? founding.shards : kDefaultShards, {});
 }
@@ -36,6 +36,7 @@ Result<wire::PoolMap> EmptiedPool(const StoredMap& old, const Founding& founding
   generation.set_id(loop.Random() | 1);
   generation.set_number(old.map->generation().number() + 1);
   generation.set_first_kept(generation.number());
+  generation.set_waits(true);
   return FirstMapOf(old.map->pool_id(), generation,
                     founding.shards != 0 ? founding.shards : old.map->shards_size(), *old.map);
 }

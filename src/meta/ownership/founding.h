@@ -10,10 +10,14 @@
 
 namespace rangewell::meta {
 
+inline constexpr uint32_t kDefaultShards = 256;
+
 struct Founding {
   uint64_t pool_id = 0;  // 0 picks a new one, or with `replace` takes the pool's.
   uint32_t shards = 0;   // 0 for the default, or with `replace` for the pool's.
   bool replace = false;  // The ledger's pool keeps its id and its settings, and gives up every object.
+  // No pool has had that id. Otherwise puts and misses wait 15 s, as after `rangewell recover`.
+  bool id_is_new = false;
 };
 
 // Gives the pool's id, or kInvalid if the ledger does not suit. A pool that it has already, with the id that

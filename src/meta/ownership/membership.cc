@@ -236,7 +236,7 @@ void Membership::Follow(const StoredMap& stored, const ledger::Page& page, bool 
     only_dozed_ = false;
     // No node can know more than a ledger that has only just been founded.
     const bool never_served = std::ranges::none_of(map.shards(), &wire::PoolMap::Shard::logged);
-    listening_since_ = never_served && map.generation().number() == 0 ? kLongAgo : loop_.Now();
+    listening_since_ = never_served && !map.generation().waits() ? kLongAgo : loop_.Now();
   }
   if (!gone_back && (is_new || map.version() > map_.version())) Adopt(map);
   if (!halted()) {

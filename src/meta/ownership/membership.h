@@ -54,7 +54,9 @@ class Membership {
   bool ledger_lost() const;
   bool halted() const { return !halt_.why().empty(); }
   std::string WhyHalted() const;  // And what to do about it. Empty if it is not.
-  uint32_t next_generation() const { return std::max(halt_.until(), map_.generation().number() + 1); }
+  uint32_t next_generation() const {
+    return std::max(halt_.until(), map_.shards().empty() ? 0 : map_.generation().number() + 1);
+  }
   // Halts every server until a generation of that number, or by default any later one, has begun.
   void HaltPool(const std::string& finding, uint32_t until = 0);
   void NoteGeneration(const wire::Generation& seen);  // That of a node's memory or drive.

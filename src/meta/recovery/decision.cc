@@ -58,21 +58,17 @@ wire::PoolMap LatestMap(const Survey& survey, const StoredMap& stored) {
   return latest;
 }
 
-Result<wire::PoolMap> NextMap(const Survey& survey, const wire::PoolMap& latest, const Proof& proof) {
+// If nobody remembers the pool it begins at 0 again, so that any node which comes later and does will halt it.
+wire::PoolMap NextMap(const Survey& survey, const wire::PoolMap& latest, const Proof& proof) {
   const bool nodes_know_best = proof.shards != 0 && proof.generation.number() >= latest.generation().number();
-  const uint32_t shards = nodes_know_best ? proof.shards : latest.shards_size();
-  if (shards == 0 || shards > kMaxShards) {
-    return Status(Code::kInvalid,
-                  fmt::format("no node or meta server that has answered remembers the pool. Start those that "
-                              "do, or if it is new, run `rangewell init --pool-id {:016x}`",
-                              survey.pool_id));
-  }
+  const uint32_t shards = nodes_know_best ? std::min(proof.shards, kMaxShards) : latest.shards_size();
   wire::Generation generation;
-  generation.set_number(std::max(latest.generation().number(), proof.generation.number()) + 1);
+  generation.set_waits(true);
+  if (shards != 0) generation.set_number(std::max(latest.generation().number(), proof.generation.number()) + 1);
   for (const wire::ServerRoll& server : survey.servers)
     generation.set_number(std::max(generation.number(), server.next_generation()));
   generation.set_first_kept(std::max(latest.generation().first_kept(), proof.generation.first_kept()));
-  wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards, latest);
+  wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards != 0 ? shards : kDefaultShards, latest);
   next.set_has_had_disks(latest.has_had_disks());
   next.mutable_admissions()->set_parent(proof.generation.id());
   for (const Stamp floor : proof.floors) wire::SetStamp(next.mutable_admissions()->add_floors(), floor);
@@ -98,6 +94,7 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
       "The pool {:016x} is halted, since {}.\n{} meta servers and {} nodes have answered. {} of "
       "those nodes are proved to have missed no change.\n",
       survey.pool_id, decision.why_halted, survey.servers.size(), survey.nodes.size(), proof.proved.size());
+  if (proof.shards == 0) text += "None of them remembers the pool, so it will be empty.\n";
   if (proof.two_histories) text += "The nodes have followed two histories, so neither proves anything.\n";
   if (proof.members_missing > 0) {
     std::set<std::string> down;
@@ -140,9 +137,7 @@ Result<Decision> Decide(const Survey& survey, bool operators_word) {
   if (Status servers = CheckServers(survey); !servers.ok()) return servers;
   const wire::PoolMap latest = LatestMap(survey, stored);
   decision.proof = Prove(survey.nodes, latest.generation().number(), operators_word);
-  Result<wire::PoolMap> next = NextMap(survey, latest, decision.proof);
-  if (!next.ok()) return next.status();
-  decision.map = std::move(*next);
+  decision.map = NextMap(survey, latest, decision.proof);
   decision.unproved = ListUnproved(survey, decision.map.generation(), [&](const wire::Stock& stock) {
     return decision.proof.proved.contains(stock.name());
   });

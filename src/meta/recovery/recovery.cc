@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "meta/ownership/founding.h"
 #include "meta/ownership/stored_map.h"
 
@@ -31,18 +32,22 @@ std::string ExplainOrder(RecoveryOptions::Unproved order, const std::vector<std:
 
 }  // namespace
 
-void Recovery::Plan(std::function<void(Result<RecoveryPlan>)> done) {
+void Recovery::Plan(const std::function<void(Result<RecoveryPlan>)>& done) {
   servers_ = {options_.pool_id, options_.servers, options_.dead, options_.credentials};
   planned_.reset();
   ordered_.clear();
-  surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_,
-                                         [this, done = std::move(done)](const Result<Survey>& survey) {
-                                           done(survey.ok() ? MakePlan(*survey) : survey.status());
-                                         });
+  auto surveyed = [this, done](const Result<Survey>& survey) {
+    if (!survey.ok()) return done(survey.status());
+    Result<RecoveryPlan> plan = MakePlan(*survey);
+    // The servers may have yet to notice what has only just happened to their ledger.
+    if (plan.ok() || std::exchange(has_waited_, true)) return done(std::move(plan));
+    timer_->Set(loop_.Now() + kConfirmedFor, [this, done] { Plan(done); });
+  };
+  surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_, std::move(surveyed));
 }
 
 Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
-  Result<Decision> decision = Decide(survey, /*operators_word=*/true);
+  Result<Decision> decision = Decide(survey, !options_.leases_only);
   if (!decision.ok()) return decision.status();
   RecoveryPlan plan{.text = Explain(survey, *decision),
                     .halted = !decision->why_halted.empty(),
@@ -69,7 +74,7 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
         fmt::format("Go on only if the meta servers {} are dead.\n", fmt::join(survey.refusing, ", "));
   if (plan.needs_operators_word)
     plan.text +=
-        "The leases have run out, so go on only if no other nodes have served since these last did.\n";
+        "The leases have run out, so go on only if no other nodes have served since these last did. If you cannot be sure, add --leases-only.\n";
   if (plan.halted) plan.text += "A new log will begin. Puts and removes resume about 15 s later.\n";
 
   servers_.pool_id = survey.pool_id;

@@ -22,6 +22,8 @@ struct RecoveryOptions {
   Unproved unproved = kAsk;
   std::vector<std::string> only = {};  // If there are any, the order is for these nodes, and others stay out.
   access::CredentialsPtr credentials = nullptr;
+  // The operator cannot say that no other nodes have served, so only a running lease proves anything.
+  bool leases_only = false;
 };
 
 struct RecoveryPlan {
@@ -41,7 +43,7 @@ class Recovery {
   Recovery(io::Loop& loop, ledger::Ledger& ledger, RecoveryOptions options)
       : loop_(loop), ledger_(ledger), options_(std::move(options)) {}
 
-  void Plan(std::function<void(Result<RecoveryPlan>)> done);  // It changes nothing.
+  void Plan(const std::function<void(Result<RecoveryPlan>)>& done);  // It changes nothing.
   // Follows a plan that is ready. If it fails, the pool is no less halted than before, and may be planned for
   // again.
   void CarryOut(std::function<void(Status)> done);
@@ -56,6 +58,8 @@ class Recovery {
   ledger::Ledger& ledger_;
   const RecoveryOptions options_;
   std::unique_ptr<Surveyor> surveyor_;
+  std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
+  bool has_waited_ = false;
   std::function<void(Status)> done_;
 
   // As the operator was shown them.

@@ -368,7 +368,11 @@ void OwnerLinks::FollowGeneration(Link& link) {
   if (entry == Entry::kEmpty) {
     if (memory.replicas() > 0) spdlog::warn("dropping every object, as an operator has ordered");
     DropEverything();
+    // The owners must not take what it has dropped for evicted.
+    uint64_t epoch = wire::StartOf(server.generation()).epoch;
+    for (const kept::Shard& shard : saved.shards()) epoch = std::max(epoch, shard.epoch());
     shards_ = ShardTable(server.shard_count());
+    shards_.NoteForgottenFailures(epoch);
     store_.SetShardCount(shards_.size());
   } else {
     Enter(saved, server.generation(), entry);

@@ -1,11 +1,11 @@
 // A ledger that gives back a damaged value, or lacks a cell, costs no object and brings none back.
 #include "meta/log/ledger_keys.h"
-#include "stories/story.h"
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class DamagedLedger : public Story {
+class DamagedLedger : public LostLedger {
  protected:
   void Damage(const std::string& cell, size_t offset, char bits) {
     LedgerService::Contents contents = sim->ledger().contents();
@@ -37,12 +37,12 @@ class DamagedLedger : public Story {
     ASSERT_TRUE(Remove("removed").yes);
     for (int i = 0; i < 70; ++i) Remove(std::to_string(i));  // These fill two batches.
     damage();
-    ExcuseDrop(sleeper, "k");
+    Attend();
     RestartMetas(GetParam() % 4 < 2 ? 0s : 20s);
     sim->RunFor(GetParam() % 3 * 4s);
     sim->Resume(sleeper);
     for (int i = 0; i < 50; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
-    EXPECT_GT(Total(&meta::Stats::log_repairs), 0);
+    EXPECT_EQ(sim->on_call().recoveries(), 1U);
     EXPECT_CODE(Read("removed", 1), kMiss);
     EXPECT_CODE(Read("k", 1), kOk);
   }
@@ -61,13 +61,14 @@ TEST_P(DamagedLedger, AFlippedBitInTheMapCostsNothing) {
   EXPECT_EQ(sim->Map().pool_id(), pool);
 }
 
-TEST_P(DamagedLedger, AMapThatIsBeyondRepairIsWrittenAgainFromMemory) {
+TEST_P(DamagedLedger, AMapThatIsBeyondRepairHaltsThePoolAndCostsNothing) {
   Begin();
   Put("k");
   const uint64_t pool = sim->Map().pool_id();
   Damage(meta::keys::kMap, GetParam(), 0x5a);
   sim->RunFor(1s);
   RestartMetas();
+  Recover();
   EXPECT_CODE(Read("k", 1, 10s), kOk);
   EXPECT_EQ(sim->Map().pool_id(), pool);
 }
@@ -89,7 +90,7 @@ TEST_P(DamagedLedger, AFlippedBitInALogCostsNothing) {
   Damage(HeadCell("k"), 7 * GetParam(), static_cast<char>(1 << (GetParam() - 1)));
   RestartMetas();
   EXPECT_CODE(Read("k", 1, 10s), kOk);
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  EXPECT_FALSE(Halted());
 }
 
 TEST_P(DamagedLedger, ARuinedLogCostsNothingAfterALongOutage) {
@@ -97,8 +98,8 @@ TEST_P(DamagedLedger, ARuinedLogCostsNothingAfterALongOutage) {
   for (const char* key : {"a", "b", "c"}) Put(key);
   RuinLogs();
   RestartMetas(20s);
+  Recover();
   for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
-  EXPECT_GT(Total(&meta::Stats::log_repairs), 0);
   EXPECT_FALSE(Put("a").yes);
   RestartMetas(20s);
   EXPECT_CODE(Read("a", 1, 10s), kOk);
@@ -111,8 +112,10 @@ TEST_P(DamagedLedger, ARuinedLogCostsNothingThoughTheHolderIsSilentAtTheTakeover
   RuinLogs();
   sim->Pause(holder);
   RestartMetas();
+  RecoverAndKeep();
   sim->RunFor(20s);
   sim->Resume(holder);
+  RecoverAndKeep();
   sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
 }
@@ -127,6 +130,7 @@ TEST_P(DamagedLedger, ARuinedBatchOfTombstonesUndoesNoRemove) {
 
 TEST_P(DamagedLedger, ARuinedLogBringsNothingBackFromARepairThatItsOwnerNeverHeardOf) {
   Begin({.metas = 1, .network = {.link_bytes_per_second = 1'000'000}});
+  sim->on_call().Attend(/*patient=*/false);
   Put("k");
   const Version version = Latest("k").version;
   sim->Drain(1, *Holders("k")[0], 100ms, [](const Status&) {});

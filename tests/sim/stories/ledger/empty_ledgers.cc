@@ -1,14 +1,13 @@
-// Meta servers that find an empty ledger found a pool by themselves. That costs no node its objects.
+// Meta servers that find an empty ledger halt. That costs no node its objects, and no namespace its quota.
 #include <ranges>
 
 #include "meta/ownership/settings.h"
-#include "meta/ownership/stored_map.h"
-#include "stories/story.h"
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class EmptyLedger : public Story {
+class EmptyLedger : public LostLedger {
  protected:
   // Leaves "k" on the disk of the only node. There is one shard.
   void BeginWithADisk() {
@@ -38,7 +37,7 @@ class EmptyLedger : public Story {
   }
 
   // The first node is left down. Gives what was in the ledger.
-  LedgerService::Contents BeginAnotherPoolWithAnEmptyNode() {
+  LedgerService::Contents WipeBesideAnEmptyNode() {
     sim->Kill(first());
     sim->Kill(sim->metas()[0]);
     LedgerService::Contents unmounted = sim->ledger().contents();
@@ -49,30 +48,20 @@ class EmptyLedger : public Story {
     return unmounted;
   }
 
-  uint64_t HeldReplicas() {
-    uint64_t held = 0;
-    const wire::Description description = sim->metas()[0].meta->Describe();
-    for (const auto& node : description.nodes()) held += node.up() ? node.heartbeat().held_replicas() : 0;
-    return held;
+  void ExpectNoChangeToTakeEffect() {
+    EXPECT_CODE(GetParam() % 2 == 0 ? Remove("k") : Put("k"), kUnavailable);
+    EXPECT_TRUE(sim->ledger().contents().cells.empty());
   }
 
-  // Once every server has restarted, nothing says that an operator had founded the pool.
-  void BeginSelfFounded() {
-    Begin();
-    sim->truth().PoolReplaced();
-    RebootWith({});
-    sim->AwaitServing();
-    ASSERT_EQ(sim->Map().generation(), 0U);
-  }
-
-  // Only the first node remembers the pool, and it sleeps until the others serve in a new one.
-  void FoundAnotherPoolWithoutTheHolder() {
+  // Only the first node remembers the pool, and it sleeps until the others serve.
+  void RecoverWithoutTheHolder() {
     Put("k", /*replicas=*/4);
     version = Latest("k").version;
     sim->Pause(first());
     sim->ReplaceLedger({});
     RestartMetas();
     for (Program& node : sim->nodes() | std::views::drop(1)) Restart(node);
+    Recover();
     ASSERT_TRUE(Put("new").yes);
     sim->Resume(first());
     sim->RunFor(20s);
@@ -94,130 +83,68 @@ class EmptyLedger : public Story {
 
 INSTANTIATE_TEST_SUITE_P(, EmptyLedger, testing::Range(1, 5), testing::PrintToStringParamName());
 
-TEST_P(EmptyLedger, NewNodesAreServedWithNoInit) {
-  BeginSelfFounded();
+TEST_P(EmptyLedger, NoServerFoundsAPoolAndOneCommandDoes) {
+  Begin();
+  RebootWith({});
+  sim->RunFor(90s);
+  ExpectNoChangeToTakeEffect();
+  Recover();
   EXPECT_TRUE(Put("k", /*replicas=*/4).yes);
 }
 
-// With the later seeds the servers give up waiting, and serve without the disk.
+TEST_P(EmptyLedger, ReadsGoOnThroughTheHaltAndTheRecovery) {
+  Begin();
+  Put("k");
+  sim->RunFor(2s);
+  sim->ReplaceLedger({});
+  for (int i = 0; i < 400; ++i, sim->RunFor(250ms)) {
+    if (i == 300) Attend();
+    if (i % 20 == 0) Restart(Client(1));  // So that it has to look the key up.
+    EXPECT_CODE(Read("k", 1), kOk);
+    if (i != 100) continue;
+    const Call& put = Put("new");
+    EXPECT_CODE(put, kUnavailable);
+    EXPECT_NE(put.status.message().find("rangewell recover"), std::string::npos) << put.ToString();
+  }
+  EXPECT_EQ(sim->on_call().recoveries(), 1U);
+  EXPECT_EQ(sim->on_call().orders(), 0U);
+  EXPECT_TRUE(Put("new").yes);
+}
+
 TEST_P(EmptyLedger, ALedgerThatIsMountedLateAfterARebootCostsNoDisk) {
   BeginWithADisk();
   const LedgerService::Contents unmounted = RebootWith({});
   sim->RunFor(GetParam() > 2 ? 90s : 20s);
-  EXPECT_EQ(HeldReplicas() > 0, GetParam() > 2);
   EXPECT_FALSE(Read("k").ok());
+  ExpectNoChangeToTakeEffect();
   RebootWith(unmounted);
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
-TEST_P(EmptyLedger, AHeldDiskDoesNotUndoAChangeThatWasMadeMeanwhile) {
+// With the later seeds the disk's node runs meanwhile, without its drive.
+TEST_P(EmptyLedger, NorIsAChangeMadeWhileTheDiskIsAwayToo) {
   BeginWithADisk();
-  const LedgerService::Contents unmounted = RebootWith({});
-  sim->AwaitServing();
-  ASSERT_TRUE(GetParam() % 2 == 0 ? Remove("k").ok() : sim->Await(sim->Put(0, "k", kSize, 30s)).yes);
-  sim->RunFor(2s);
-  if (GetParam() == 3) {  // The hold outlasts a restart with kept memory.
-    sim->StopToRestart(first());
-    Until([&] { return first().paused(); });
-    sim->Resume(first());
-    sim->RunFor(10s);
-  }
-  ASSERT_GT(HeldReplicas(), 0U);
-  RebootWith(unmounted);
-  EXPECT_CODE(Read("k", 1, 30s), kMiss);
-}
-
-// The new pool has repaired no log. With the later seeds it has made the change before the disk comes.
-TEST_P(EmptyLedger, NorDoesOneThatComesAfterANewPoolHasBegun) {
-  BeginWithADisk();
-  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
-  if (GetParam() <= 2) sim->Start(first()), sim->RunFor(5s);
-  ASSERT_TRUE(GetParam() % 2 == 0 ? Remove("k").ok() : sim->Await(sim->Put(0, "k", kSize, 30s)).yes);
-  sim->Start(first());
-  sim->RunFor(5s);
-  ASSERT_GT(HeldReplicas(), 0U);
-  RebootWith(unmounted);
-  EXPECT_CODE(Read("k", 1, 30s), kMiss);
-}
-
-TEST_P(EmptyLedger, ForgettingAbsentNodesCostsAHeldDiskNothing) {
-  BeginWithADisk();
-  const LedgerService::Contents unmounted = RebootWith({});
-  sim->RunFor(60s);
-  ASSERT_GT(HeldReplicas(), 0U);
-  bool done = false;
-  Client(0).client->ForgetAsync("absent", {}, [&](const auto& result) { done = result.ok(); });
-  Until([&] { return done; });
-  sim->RunFor(20s);
-  RebootWith(unmounted);
-  EXPECT_CODE(Read("k", 1, 20s), kOk);
-}
-
-TEST_P(EmptyLedger, NorIfTheNewLedgerIsFull) {
-  BeginWithADisk();
-  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
-  sim->Start(first());
-  sim->AddNode();
-  sim->RunFor(5s);
-  sim->Kill(sim->nodes()[2]);
-  sim->RunFor(30s);
-  Read("k", 0, 10s);  // The client finds the new pool.
-  sim->ledger().space = {.quota = 4 * kMiB, .used = 4 * kMiB * 92 / 100};
-  bool done = false;
-  Client(0).client->ForgetAsync("absent", {}, [&](const auto& known) { done = known.ok() && *known; });
-  Until([&] { return done; });
-  sim->RunFor(20s);
-  sim->ledger().space = {};
-  ASSERT_GT(HeldReplicas(), 0U);
+  first().refitted = true;
+  const LedgerService::Contents unmounted = WipeBesideAnEmptyNode();
+  const std::vector<Medium> left_out = std::exchange(first().media, {});
+  if (GetParam() > 2) sim->Start(first()), sim->RunFor(20s);
+  ExpectNoChangeToTakeEffect();
+  EXPECT_FALSE(sim->Forget("absent").ok());
+  sim->Kill(first());
+  first().media = left_out;
   RebootWith(unmounted);
   EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 
-// With the later seeds the disk's node comes only afterwards, and with even ones a key changes after all.
-TEST_P(EmptyLedger, NorDoesForgettingANodeOfTheNewPool) {
-  BeginWithADisk();
-  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
-  if (GetParam() <= 2) sim->Start(first());
-  sim->AddNode();
-  sim->RunFor(5s);
-  sim->Kill(sim->nodes()[2]);
-  sim->RunFor(30s);
-  bool done = false;
-  Read("k", 0, 10s);  // The client finds the new pool.
-  Client(0).client->ForgetAsync(sim->nodes()[2].address, {},
-                                [&](const auto& known) { done = known.ok() && *known; });
-  Until([&] { return done; });
-  sim->RunFor(10s);
-  if (GetParam() % 2 == 0) Remove("k");
-  sim->Start(first());
-  sim->RunFor(10s);
-  ASSERT_GT(HeldReplicas(), 0U);
-  RebootWith(unmounted);
-  EXPECT_EQ(Read("k", 1, 30s).status.code(), GetParam() % 2 == 0 ? Code::kMiss : Code::kOk);
-}
-
-// With even seeds its object has been removed meanwhile.
-TEST_P(EmptyLedger, AHeldDiskIsJudgedAsSoonAsItsOwnLedgerReturns) {
-  BeginWithADisk();
-  const LedgerService::Contents unmounted = RebootWith({});
-  const auto on_disk = first().unjudged;
-  sim->RunFor(60s);
-  ASSERT_GT(HeldReplicas(), 0U);
-  if (GetParam() % 2 == 0) Remove("k");
-  first().unjudged = on_disk;
-  sim->ReplaceLedger(unmounted);
-  if (GetParam() > 2) RestartMetas();
-  sim->RunFor(60s);
-  EXPECT_EQ(HeldReplicas(), 0U);
-  EXPECT_EQ(Read("k", 1, 20s).status.code(), GetParam() % 2 == 0 ? Code::kMiss : Code::kOk);
-}
-
-TEST_P(EmptyLedger, NorDoesItsOwnLedgerIfThatReturnsUnderARunningNode) {
+// With the later seeds the node then restarts.
+TEST_P(EmptyLedger, ThePoolGoesOnByItselfWhenItsOwnLedgerReturns) {
   BeginWithADisk();
   const LedgerService::Contents unmounted = RebootWith({});
   sim->RunFor(60s);
-  ASSERT_GT(HeldReplicas(), 0U);
   sim->ReplaceLedger(unmounted);
+  if (GetParam() % 2 == 0) RestartMetas();
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+  if (GetParam() <= 2) return;
   sim->RunFor(60s);
   GetParam() % 2 == 0 ? sim->Stop(first()) : sim->Kill(first());
   sim->RunFor(30s);
@@ -226,94 +153,72 @@ TEST_P(EmptyLedger, NorDoesItsOwnLedgerIfThatReturnsUnderARunningNode) {
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
-// A known issue on odd seeds: with the nodes gone too, nobody can say that it knew of no later quota.
-TEST_P(EmptyLedger, QuotasWaitForAServerThatDiedWithTheLedgerOnlyIfTheNodesDidToo) {
-  Begin();
-  SetQuota(kNamespace, 2 * kSize);
-  sim->RunFor(1s);
-  sim->Kill(sim->metas()[1]);
-  sim->ReplaceLedger({});
-  sim->RunFor(6s);
-  const bool all_restart = GetParam() % 2 == 1;
-  for (Program& node : sim->nodes() | std::views::take(all_restart ? sim->nodes().size() : 1)) Restart(node);
-  sim->RunFor(all_restart ? 60s : 15s);
-  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(Put(key).yes);
-  sim->RunFor(all_restart ? 10s : 2s);
-  EXPECT_EQ(Holders("a").size() + Holders("b").size() + Holders("c").size(), all_restart ? 6U : 2U);
-  SetQuota(kNamespace, std::nullopt);
-}
-
-// A known issue.
-TEST_P(EmptyLedger, ADiskWhoseNodeDidNotRunMeanwhileStillUndoesAChange) {
+// With the later seeds the disk has been kept by then, and so knows of the recovery itself.
+TEST_P(EmptyLedger, GoingBackToTheOldLedgerAfterARecoveryUndoesNoChange) {
   BeginWithADisk();
-  const LedgerService::Contents unmounted = BeginAnotherPoolWithAnEmptyNode();
-  ASSERT_TRUE(Remove("k").ok());
-  sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks would object.
-  RebootWith(unmounted);
-  Until([&] { return first().node->store().leases().CoverAll(first().process->Now()); });
-  EXPECT_TRUE(first().node->store().Find(version));
-  sim.reset();
-}
-
-// A known issue.
-TEST_P(EmptyLedger, ADiskThatItsNodeLeftOutMeanwhileStillUndoesAChange) {
-  BeginWithADisk();
-  first().refitted = true;
-  sim->Kill(first());
-  const std::vector<Medium> left_out = std::exchange(first().media, {});
-  const LedgerService::Contents unmounted = RebootWith({});
-  sim->RunFor(20s);
-  ASSERT_TRUE(Remove("k").ok());
+  const LedgerService::Contents unmounted = WipeBesideAnEmptyNode();
+  Recover();
+  if (GetParam() > 2) sim->Start(first()), sim->RunFor(5s), RecoverAndKeep();
+  ASSERT_TRUE(GetParam() % 2 == 0 ? Remove("k").ok() : sim->Await(sim->Put(0, "k", kSize, 30s)).ok());
   sim->RunFor(7s);
-  sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks would object.
+  sim->Kill(sim->metas()[0]);
+  sim->ReplaceLedger(unmounted);
+  sim->Start(first());
+  sim->Start(sim->metas()[0]);
+  Until([&] { return Halted(); });
+  Attend();
+  for (int i = 0; i < 40; ++i, sim->RunFor(1s)) Read("k", 1);  // The checks see each answer.
+}
+
+TEST_P(EmptyLedger, ADiskThatStaysOutKeepsItsObjectsWhileItsNodeServesOthers) {
+  BeginWithADisk();
+  sim->AddNode();
+  sim->RunFor(5s);
   sim->Kill(first());
-  first().media = left_out;
-  RebootWith(unmounted);
-  Until([&] { return first().node->store().leases().CoverAll(first().process->Now()); });
-  EXPECT_TRUE(first().node->store().Find(version));
-  sim.reset();
+  sim->ReplaceLedger({});
+  Recover();
+  sim->Start(first());
+  Until([&] { return StaysOutWith(first(), version); });
+  for (int i = 0; i < 40; ++i) EXPECT_TRUE(Put("later" + std::to_string(i), /*replicas=*/2).yes);
+  sim->RunFor(7s);
+  if (GetParam() % 2 == 0) Restart(first());
+  if (GetParam() > 2) {
+    EXPECT_TRUE(sim->Forget("absent").ok());
+  }
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1, 20s), kMiss);
+  RecoverAndKeep();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
-// The disk's pool may be alive elsewhere, and its nodes and clients would take a namesake for it.
-TEST_P(EmptyLedger, APoolDoesNotTakeItsIdFromADisk) {
-  BeginWithADisk();
-  const uint64_t pool = sim->Map().pool_id();
-  RebootWith({});
-  sim->AwaitServing();
-  EXPECT_NE(sim->Map().pool_id(), pool);
-  EXPECT_GT(HeldReplicas(), 0U);
-}
-
-// An older release's label lacks the map's founding too, though the logs vouch for it.
-TEST_P(EmptyLedger, ADiskThatIsServedIsNotHeld) {
-  BeginWithADisk();
-  wire::PoolMap map = sim->Map();
-  map.set_founding(1);
-  LedgerService::Contents contents = sim->ledger().contents();
-  contents.cells[meta::keys::kMap] = *meta::StoredMap::Of(map).cell.value;
-  RebootWith(std::move(contents));
-  EXPECT_CODE(Read("k", 1, 30s), kOk);
-  EXPECT_CODE(Remove("earlier0"), kOk);
-  sim->RunFor(45s);
-  EXPECT_EQ(HeldReplicas(), 0U);
-  Restart(first());
-  EXPECT_CODE(Read("k", 1, 30s), kOk);
-}
-
-TEST_P(EmptyLedger, AHeldDiskIsUsedOnceItsRoomIsNeeded) {
+TEST_P(EmptyLedger, ADiskThatIsDroppedIsUsedAgain) {
   BeginWithADisk();
   RebootWith({});
-  sim->AwaitServing();
-  ASSERT_GT(HeldReplicas(), 0U);
+  RecoverAndDrop();
   ASSERT_TRUE(sim->Await(sim->Put(0, "new", kSize, 30s)).yes);
   Fill("later", [&] { return !first().node->store().Peek(Latest("new").version); });
   sim->RunFor(7s);
-  EXPECT_EQ(HeldReplicas(), 0U);
   Restart(first());
   EXPECT_CODE(Read("new", 1, 20s), kOk);
+  EXPECT_CODE(Read("k", 1, 20s), kMiss);
 }
 
-// The nodes have waited for their servers for longer than they would wait among strangers.
+TEST_P(EmptyLedger, ANodeThatIsGivenAnotherPoolsIdLeavesItsDiskAsItIs) {
+  BeginWithADisk();
+  sim->Kill(first());
+  first().wrong_pool_id = 7;
+  sim->Start(first());
+  sim->RunFor(90s);
+  EXPECT_EQ(first().node->store().disk_counters()->held_drives, 1U);
+  EXPECT_FALSE(Read("k", 1).ok());
+  GetParam() % 2 == 0 ? sim->Stop(first()) : sim->Kill(first());
+  sim->RunFor(15s);
+  first().wrong_pool_id = 0;
+  sim->Start(first());
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+}
+
 TEST_P(EmptyLedger, KeptMemoryOutlastsServersThatStartLateOnOne) {
   Begin();
   Put("k");
@@ -321,19 +226,17 @@ TEST_P(EmptyLedger, KeptMemoryOutlastsServersThatStartLateOnOne) {
   sim->RunFor(1s);
   for (Program& meta : sim->metas()) sim->Kill(meta);
   sim->ReplaceLedger({});
-  sim->ledger().address = "another";
   for (Program& node : sim->nodes()) sim->Start(node), sim->Resume(node);
   sim->RunFor(12s);
   RestartMetas();
+  RecoverAndKeep();
   EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 
-// The survivor is no orphan while its old server answers, and the empty nodes outnumber it. With even seeds
-// one of the new servers does not hear it.
+// With even seeds one of the new servers does not hear the survivor.
 TEST_P(EmptyLedger, EmptyNodesDoNotOutvoteASurvivor) {
   Begin({.metas = 3});
   Put("k", /*replicas=*/4);
-  const uint64_t pool = sim->Map().pool_id();
   Program& old_server = sim->metas()[0];
   Cut(old_server.id(), sim->ledger().place().id);
   for (Program& meta : sim->metas() | std::views::drop(1)) Cut(old_server, meta), sim->Kill(meta);
@@ -346,9 +249,9 @@ TEST_P(EmptyLedger, EmptyNodesDoNotOutvoteASurvivor) {
   sim->RunFor(40s);
   Restart(old_server);
   Heal();
-  AcceptTheRiskFor("k");
+  ExpectAnOrderIsNeeded();
+  RecoverAndKeep();
   EXPECT_CODE(Read("k", 1, 30s), kOk);
-  EXPECT_EQ(sim->Map().pool_id(), pool);
 }
 
 TEST_P(EmptyLedger, AnEmptyNodeThatComesAMomentBeforeTheOthersBeginsNoPool) {
@@ -361,77 +264,91 @@ TEST_P(EmptyLedger, AnEmptyNodeThatComesAMomentBeforeTheOthersBeginsNoPool) {
   sim->AddNode();
   sim->RunFor(GetParam() * 300ms);
   Heal();
+  sim->RunFor(5s);
+  RecoverAndKeep();
   EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 
-// The pool that an operator once made looks later than any that a server has founded.
-TEST_P(EmptyLedger, APoolThatIsFoundedAgainOnAStaleNodesWordEmptiesNoOtherNode) {
+TEST_P(EmptyLedger, ARecoveryOnAStaleNodesWordEmptiesNoOtherNode) {
   Begin();
-  FoundAnotherPoolWithoutTheHolder();
+  RecoverWithoutTheHolder();
   const std::vector<Program*> holders = Holders("new");
   for (Program& node : sim->nodes() | std::views::drop(1)) sim->Pause(node);
-  const LedgerService::Contents later = sim->ledger().contents();
   sim->ReplaceLedger({});
   RestartMetas();
+  RecoverAndKeep();
   sim->RunFor(20s);
-  ASSERT_GT(sim->Map().generation(), 0U);
   for (Program* holder : holders) sim->Resume(*holder);
   sim->RunFor(20s);
   EXPECT_EQ(Holders("new"), holders);
-  sim->RestoreLedger({});
 }
 
-// A known issue. The new pool has made changes of which no log will tell the holder, and calls "k" a miss.
-TEST_P(EmptyLedger, AHolderThatComesAfterANewPoolHasServedKeepsItsObjectsButStillStaysOut) {
+TEST_P(EmptyLedger, AHolderThatComesAfterTheOthersHaveServedIsKeptWithThem) {
   Begin();
-  FoundAnotherPoolWithoutTheHolder();
+  RecoverWithoutTheHolder();
+  EXPECT_TRUE(Halted());
   EXPECT_TRUE(first().Holds(version));
-  EXPECT_EQ(sim->metas()[0].meta->Describe().nodes_kept_out(), 1U);
-  Restart(first());
+  ExpectAnOrderIsNeeded();
 }
 
-// The server that has restarted knows no settings, and is the first to reach the ledger.
+// The server that has restarted knows no settings.
 TEST_P(EmptyLedger, SettingsThatARunningServerKnowsOutliveAWipe) {
-  GetParam() % 2 == 0 ? Begin() : BeginSelfFounded();
+  Begin();
   Program &running = sim->metas()[0], &restarted = sim->metas()[1];
   SetQuota("tenant", 1 << 20);
   sim->RunFor(1s);
   for (int wipes = 0; wipes < 2; ++wipes) {
     Cut(running.id(), sim->ledger().place().id);
-    if (GetParam() > 2) sim->Pause(running);  // The other then founds the pool again by itself.
+    if (GetParam() > 2) sim->Pause(running);
     sim->ReplaceLedger({});
     sim->set_shedding(false);
     Restart(restarted);
     sim->RunFor(GetParam() > 2 ? 10s : 1s);
     sim->Resume(running);
     Heal();
+    Recover();
     sim->RunFor(20s);
     EXPECT_EQ(Quota("tenant"), 1U << 20);
     EXPECT_TRUE(wire::Sheds(sim->Map()));
   }
 }
 
-// The server that was paused is the first to reach the ledger, and then alone for longer than changes wait.
+// On odd seeds the nodes are gone too, and on even ones the servers.
+TEST_P(EmptyLedger, QuotasHoldFromTheFirstPutAfterAWipe) {
+  Begin();
+  SetQuota(kNamespace, 2 * kSize);
+  sim->RunFor(2s);
+  sim->Kill(sim->metas()[1]);
+  sim->ReplaceLedger({});
+  sim->RunFor(6s);
+  if (GetParam() % 2 == 0) RestartMetas();
+  for (Program& node : sim->nodes() | std::views::take(GetParam() % 2 == 1 ? 4 : 1)) Restart(node);
+  sim->RunFor(2s);
+  Recover();
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(Put(key).yes);
+  sim->RunFor(2s);
+  EXPECT_EQ(Holders("a").size() + Holders("b").size() + Holders("c").size(), 2U);
+  SetQuota(kNamespace, std::nullopt);
+}
+
+// The server that was paused is the only one left, with even seeds.
 TEST_P(EmptyLedger, AQuotaThatWasLiftedDoesNotReturnAfterAWipe) {
   Begin();
   Program &stale = sim->metas()[0], &informed = sim->metas()[1];
-  for (const char* name : {kNamespace, "lifted later", "kept"}) SetQuota(name, 2 * kSize);
+  for (const char* name : {kNamespace, "kept"}) SetQuota(name, 2 * kSize);
   sim->RunFor(1s);
   sim->Pause(stale);
   SetQuota(kNamespace, std::nullopt);
   for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(Put(key).yes);
-  sim->Pause(informed);
+  sim->RunFor(2s);
+  if (GetParam() % 2 == 0) sim->Kill(informed);
   sim->ReplaceLedger({});
   sim->Resume(stale);
   sim->RunFor(GetParam() * 8s);
-  SetQuota("lifted later", std::nullopt);
-  SetQuota("set later", kSize);
-  sim->Resume(informed);
-  Until([&] { return sim->Map().restored_from() == 0; });
-  sim->RunFor(3s);
-  EXPECT_EQ(Quota(kNamespace) + Quota("lifted later"), 0U);
+  Recover();
+  sim->RunFor(20s);
+  EXPECT_EQ(Quota(kNamespace), 0U);
   EXPECT_EQ(Quota("kept"), 2 * kSize);
-  EXPECT_EQ(Quota("set later"), kSize);
   for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
 }
 
@@ -450,27 +367,42 @@ TEST_P(EmptyLedger, NorDoesItIfNoNodeHasHeardAndOnlyAPausedServerKnows) {
   sim->ReplaceLedger({});
   sim->Resume(stale);
   sim->RunFor(GetParam() * 8s);
-  ASSERT_GT(sim->Map().restored_from(), 0U);
+  const Result<meta::RecoveryPlan> refused = sim->Recover();
+  EXPECT_NE(refused.status().message().find(informed.address), std::string::npos) << refused.status().ToString();
   sim->Resume(informed);
-  Until([&] { return sim->Map().restored_from() == 0; });
-  sim->RunFor(3s);
+  sim->RunFor(2s);
+  Recover();
   EXPECT_EQ(Quota(kNamespace), 0U);
 }
 
-// With even seeds the lifting changes nothing at the time.
-TEST_P(EmptyLedger, NorDoesOneThatIsLiftedBeforeAnyServerHasRestoredTheSettings) {
+// The command is killed after so many milliseconds, which spread over all its steps.
+TEST_P(EmptyLedger, ARecoveryThatIsKilledCanBeRunAgain) {
   Begin();
-  for (const char* name : {"lifted", "kept"}) SetQuota(name, 2 * kSize);
-  sim->RunFor(1s);
-  sim->Pause(sim->metas()[0]);
-  sim->ReplaceLedger({});
-  Restart(sim->metas()[1]);
-  sim->RunFor(30s);
-  if (GetParam() % 2 == 1) SetQuota("lifted", kSize);
-  SetQuota("lifted", std::nullopt);
-  sim->Resume(sim->metas()[0]);
-  Until([&] { return Quota("kept") != 0; });
-  EXPECT_EQ(Quota("lifted"), 0U);
+  for (Duration after = GetParam() * 100us; after < 2s; after *= 3) {
+    const std::string key = std::to_string(after.count());
+    ASSERT_TRUE(Put(key).yes);
+    sim->ReplaceLedger({});
+    sim->RunFor(1s);
+    sim->on_call().Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/true, [](const auto&) {});
+    sim->RunFor(after);
+    sim->Kill(sim->operators().back());
+    sim->RunFor(GetParam() % 2 == 0 ? 1s : 20s);
+    if (Halted()) Recover();
+    EXPECT_CODE(Read(key, 1, 20s), kOk);
+  }
+}
+
+TEST_P(EmptyLedger, RecoverChangesNothingInASoundPoolWhateverItIsTold) {
+  Begin();
+  Put("k");
+  sim->RunFor(6s);
+  const uint64_t version_of_map = sim->Map().version();
+  const auto order = GetParam() % 2 == 0 ? meta::RecoveryOptions::kDrop : meta::RecoveryOptions::kKeep;
+  const Result<meta::RecoveryPlan> plan = sim->Recover(order);
+  EXPECT_TRUE(plan.ok() && plan->step == meta::RecoveryPlan::kNothingToDo);
+  sim->RunFor(5s);
+  EXPECT_EQ(sim->Map().version(), version_of_map);
+  EXPECT_CODE(Read("k", 1), kOk);
 }
 
 }  // namespace

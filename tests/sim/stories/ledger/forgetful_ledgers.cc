@@ -1,11 +1,11 @@
 // A ledger that loses its latest writes costs no object, and brings none back.
 #include "meta/log/ledger_keys.h"
-#include "stories/story.h"
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class ForgetfulLedger : public Story {
+class ForgetfulLedger : public LostLedger {
  protected:
   // What the ledger holds now. A quiet pool logs nothing, so the servers then restart and begin new epochs.
   LedgerService::Contents OutdatedBackup() {
@@ -17,20 +17,14 @@ class ForgetfulLedger : public Story {
   }
 
   void Forget(LedgerService::Contents earlier) {
-    sim->ledger().new_log = false;
     sim->ReplaceLedger(std::move(earlier));
+    Attend();
   }
 
   // As when the loss is so short that other writes have made up for it before anyone looks.
   void ForgetUnseen(LedgerService::Contents earlier) {
     earlier.revision = sim->ledger().contents().revision;
     Forget(std::move(earlier));
-  }
-
-  // Until an owner has found its log to be behind the nodes, and has yet to write the repair.
-  void UntilDistrusted() {
-    Until(
-        [&, before = Total(&meta::Stats::log_repairs)] { return Total(&meta::Stats::log_repairs) > before; });
   }
 };
 
@@ -50,8 +44,7 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsItsLatestWritesCostsNoObjectAndBringsN
 
   sim->ledger().Close();
   sim->RunFor(GetParam() * 500ms);
-  sim->ledger().new_log = false;
-  sim->ReplaceLedger(earlier);
+  Forget(earlier);
   sim->ledger().Reopen();
   sim->Resume(sleeper);
   for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
@@ -71,8 +64,7 @@ TEST_P(ForgetfulLedger, AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheL
   sim->Pause(holder);
   EXPECT_TRUE(Remove("k").ok());
   sim->Kill(heir);
-  sim->ledger().new_log = false;
-  sim->ReplaceLedger(earlier);
+  Forget(earlier);
   sim->Resume(owner);
   sim->Resume(holder);
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
@@ -110,26 +102,26 @@ TEST_P(ForgetfulLedger, AReplacedOwnerThatWakesAsTheLedgerForgetsTakesNothingFro
   forgetful.revision = 1;
   Forget(std::move(forgetful));
   sim->Resume(sleeper);
-  Until([&] { return sim->OwnerOf("k") == &sleeper && sim->Map().members_size() == 1; });
+  sim->RunFor(5s);
   sim->Resume(successor);
   sim->RunFor(20s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainWhileItsLogsAreRepairedCostsNoObject) {
+TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainWhileItIsRecoveredCostsNoObject) {
   Begin();
   Put("k");
   LedgerService::Contents earlier = OutdatedBackup();
   Forget(earlier);
   sim->RunFor(1s);
-  if (GetParam() % 2 == 0) earlier = sim->ledger().contents();  // In the others, it forgets the repair.
+  if (GetParam() % 2 == 0) earlier = sim->ledger().contents();  // In the others, it forgets the recovery.
   sim->RunFor(1s + GetParam() * 500ms);
   Forget(earlier);
   sim->RunFor(20s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-TEST_P(ForgetfulLedger, ALedgerThatForgetsTheEndOfARepairCostsNoObject) {
+TEST_P(ForgetfulLedger, ALedgerThatForgetsTheEndOfARecoveryCostsNoObject) {
   Begin();
   Put("k");
   LedgerService::Contents earlier = OutdatedBackup();
@@ -158,7 +150,7 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainAsTheNodesGetTheirMarksCostsNoObj
   Put("k");
   const LedgerService::Contents earlier = OutdatedBackup();
   Forget(earlier);
-  UntilDistrusted();
+  UntilRecovered();
   for (Program& node : sim->nodes()) sim->Pause(node);
   sim->RunFor((1 << GetParam()) * 4ms);
   Forget(earlier);
@@ -168,7 +160,7 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainAsTheNodesGetTheirMarksCostsNoObj
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainAsARepairedShardIsHandedOverCostsNoObject) {
+TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainAsARecoveredShardIsHandedOverCostsNoObject) {
   Begin();
   constexpr int kKeys = 16;
   for (int i = 0; i < kKeys; ++i) Put(std::to_string(i));
@@ -176,7 +168,7 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsAgainAsARepairedShardIsHandedOverCosts
   Program& newcomer = Owner("0");
   sim->Kill(newcomer);
   Forget(earlier);
-  UntilDistrusted();
+  UntilRecovered();
   sim->RunFor(3s);
   sim->Start(newcomer);  // Half of the shards are due to be its own.
   Until([&] { return sim->OwnerOf("0") == &newcomer; });
@@ -254,7 +246,6 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBrin
   Put("new");
   for (Program& meta : sim->metas()) sim->Kill(meta);
   Forget(earlier);
-  ExcuseDrop(sleeper, "old");
   sim->RunFor(GetParam() * 500ms);
   RestartMetas();
   sim->Resume(sleeper);
@@ -264,7 +255,7 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBrin
   EXPECT_EQ(Holders("old").size(), 4);
 }
 
-TEST_P(ForgetfulLedger, ALogThatWasRepairedBeforeBringsNothingBackWhenItIsRestoredAgain) {
+TEST_P(ForgetfulLedger, ALogThatWasRecoveredBeforeBringsNothingBackWhenItIsRestoredAgain) {
   Begin({.metas = 1});
   const LedgerService::Contents first = OutdatedBackup();
   Forget(first);
@@ -283,7 +274,7 @@ TEST_P(ForgetfulLedger, ALogThatWasRepairedBeforeBringsNothingBackWhenItIsRestor
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
 }
 
-TEST_P(ForgetfulLedger, AHolderThatIsSilentAfterARepairOfTheLogKeepsItsObjects) {
+TEST_P(ForgetfulLedger, AHolderThatIsSilentAfterARecoveryKeepsItsObjects) {
   Begin({.metas = 1});
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
@@ -307,7 +298,7 @@ TEST_P(ForgetfulLedger, AnInventoryThatTakesOverAMinuteCostsNoObject) {
   for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node.node->store().Begin("other/k", {0, i}, 0));
   const LedgerService::Contents earlier = OutdatedBackup();
   Forget(earlier);
-  UntilDistrusted();
+  UntilRecovered();
   Slow(node.id(), sim->metas()[0].id(), 1800ms);
   sim->RunFor(GetParam() % 2 == 0 ? 20s : 100s);
   Heal();
@@ -316,38 +307,23 @@ TEST_P(ForgetfulLedger, AnInventoryThatTakesOverAMinuteCostsNoObject) {
   for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
 }
 
-// The puts leave tombstones for nodes that nobody can name, and the second repair has all of those.
+// The changes leave tombstones for nodes that nobody can name.
 TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded) {
-  Begin({.nodes = 5, .metas = 1, .shards = 1});  // An owner vouches only if the shard comes back to it.
+  Begin({.nodes = 5, .metas = 1, .shards = 1});
   for (const char* key : {"kept", "removed"}) Put(key, /*replicas=*/5);
   for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
   for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(30s);
   EXPECT_TRUE(Put("new").yes);
   EXPECT_TRUE(Remove("removed").ok());
   Heal();
+  RecoverAndKeep();  // The two that restarted could have been the only witnesses of a remove.
   sim->RunFor(25s);
   EXPECT_CODE(Read("kept", 1), kOk);
   EXPECT_CODE(Read("new", 1), kOk);
   EXPECT_CODE(Read("removed", 1), kMiss);
-}
-
-// A known issue. The old owner runs throughout, and could vouch for the lost log.
-TEST_P(ForgetfulLedger, ButTheyStillHoldItIfAnotherServerGetsTheShard) {
-  Begin({.nodes = 5, .shards = 1});
-  Put("kept", /*replicas=*/5);
-  for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
-  for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
-  Program& owner = Owner("kept");
-  sim->ReplaceLedger({});
-  sim->RunFor(500ms);
-  Cut(owner.id(), sim->ledger().place().id);
-  sim->RunFor(30s);
-  Heal();
-  sim->RunFor(25s);
-  EXPECT_CODE(Read("kept", 1), kMiss);
-  AcceptTheRiskFor("kept");
 }
 
 TEST_P(ForgetfulLedger, TheyKeepItForAnOperatorIfNoServerThatSawTheWipeIsLeft) {
@@ -356,14 +332,16 @@ TEST_P(ForgetfulLedger, TheyKeepItForAnOperatorIfNoServerThatSawTheWipeIsLeft) {
   for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
   for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
   sim->ReplaceLedger({});
-  Until([&] { return sim->Map().pool_id() != 0; });
-  RestartMetas();  // Or the owner would be a witness itself.
+  Recover();
+  RestartMetas();
   sim->RunFor(30s);
   EXPECT_TRUE(Put("new").yes);
   EXPECT_TRUE(Remove("removed").ok());
   Heal();
   sim->RunFor(25s);
-  AcceptTheRiskFor("kept");  // The two that restarted could have been the only witnesses of its remove.
+  EXPECT_CODE(Read("kept", 1), kMiss);
+  RecoverAndKeep();
+  sim->RunFor(5s);
   EXPECT_CODE(Read("kept", 1), kOk);
   EXPECT_CODE(Read("new", 1), kOk);
   EXPECT_CODE(Read("removed", 1), kMiss);
@@ -381,13 +359,13 @@ TEST_P(ForgetfulLedger, ASleepersOldMarkHoldsUpNoChangeAfterAWipe) {
   sim->RunFor(5s);
   sim->Resume(sleeper);
   sim->RunFor(3s);
-  sim->ReplaceLedger({});
+  Forget({});
   sim->ledger().Reopen();
   sim->RunFor(5s);
   EXPECT_TRUE(sim->Await(sim->Put(0, "new", kSize, 30s)).yes);
 }
 
-// A repaired log, after which one node's inventory is long and gets no further, since its stream keeps
+// A recovery, after which one node's inventory is long and gets no further, since its stream keeps
 // breaking.
 class StuckInventory : public ForgetfulLedger {
  protected:
@@ -404,7 +382,7 @@ class StuckInventory : public ForgetfulLedger {
     for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node().node->store().Begin("other/k", {0, i}, 0));
     const LedgerService::Contents earlier = OutdatedBackup();
     Forget(earlier);
-    UntilDistrusted();
+    UntilRecovered();
     Slow(node().id(), sim->metas()[0].id(), 1s);
   }
 
@@ -463,7 +441,7 @@ TEST_P(ForgetfulLedger, ALongInventoryThatMustBeginAgainCostsNoObject) {
   for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node.node->store().Begin("other/k", {0, i}, 0));
   const LedgerService::Contents earlier = OutdatedBackup();
   Forget(earlier);
-  UntilDistrusted();
+  UntilRecovered();
   Slow(node.id(), sim->metas()[0].id(), 1800ms);
   sim->RunFor(75s);
   sim->network().ResetConnections(node.id(), 100);
@@ -485,12 +463,12 @@ TEST_P(ForgetfulLedger, AnOwnerThatFailsAfterLoadingForOverALeaseCostsNoObject) 
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
-TEST_P(ForgetfulLedger, AnOwnerThatFailsAsItRepairsALogCostsNoObject) {
+TEST_P(ForgetfulLedger, AnOwnerThatFailsAsItBeginsALogCostsNoObject) {
   Begin();
   Put("k");
   const LedgerService::Contents earlier = OutdatedBackup();
   Forget(earlier);
-  UntilDistrusted();
+  UntilRecovered();
   sim->RunFor(GetParam() * GetParam() * 2ms);
   sim->Kill(Owner("k"));
   EXPECT_CODE(Read("k", 1, 20s), kOk);
@@ -549,14 +527,13 @@ TEST_P(ForgetfulLedger, ALedgerThatForgetsAfterALongOutageCostsNoObject) {
   Put("k");
   sim->ledger().Close();
   sim->RunFor(15s);
-  sim->ledger().new_log = false;
-  sim->ReplaceLedger(earlier);
+  Forget(earlier);
   sim->ledger().Reopen();
   sim->RunFor(30s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-TEST_P(ForgetfulLedger, ALedgerThatForgetsAWholeRepairAsEveryServerFailsCostsNoObject) {
+TEST_P(ForgetfulLedger, ALedgerThatForgetsAWholeRecoveryAsEveryServerFailsCostsNoObject) {
   Begin();
   Put("old");
   const LedgerService::Contents earlier = OutdatedBackup();

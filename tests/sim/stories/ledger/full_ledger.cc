@@ -108,7 +108,7 @@ TEST_P(Story, ListsOfNodesAreSweptOnceNoLogRefersToThem) {
   EXPECT_LE(CellsUnder(*sim, meta::keys::kLists), 4);
   RestartMetas();
   EXPECT_CODE(Read("k", 1, 10s), kOk);
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
 }
 
 TEST_P(Story, RecordsOfAnEarlierReleaseKeepNoPutOutWhileTheyAreSwept) {

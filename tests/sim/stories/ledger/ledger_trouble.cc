@@ -29,6 +29,7 @@ TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
 // Otherwise a change that was on its way during a wipe could replace a map that its server never saw.
 TEST_P(Story, NoGuardOfTheMapComesBackAfterAWipe) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Put("k");
   std::set<std::optional<std::string>> stamps;
   for (int wipes = 0; wipes < 4; ++wipes) {
@@ -87,6 +88,7 @@ TEST_P(Story, WithoutTheLedgerChangesAndMissesFailFastAndThenResume) {
 
 TEST_P(Story, APutAfterAWipeWaitsForOldLeases) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Put("k", /*replicas=*/1);
   Read("k", 1);
   CutFromMetas(*Holders("k")[0]);
@@ -100,6 +102,7 @@ TEST_P(Story, APutAfterAWipeWaitsForOldLeases) {
 
 TEST_P(Story, ALedgerRestoredUnannouncedBringsNothingBack) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Put("k", /*replicas=*/1);
   const LedgerService::Contents backup = sim->ledger().contents();
   sim->Pause(*Holders("k")[0]);
@@ -126,7 +129,7 @@ TEST_P(Story, AServerOfTheOldPoolWakesWithAWriteToMake) {
 
   Heal();
   sim->RunFor(5s);
-  EXPECT_EQ(Head("k").pool_id(), sim->Map().pool_id());
+  EXPECT_EQ(Head("k").generation(), sim->Map().generation().id());
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
@@ -159,8 +162,7 @@ TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsLogsAreBeingRead) {
   Begin({.metas = 1, .spare_metas = 3, .shards = 64});
   for (int i = 0; i < 20; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 1));
   sim->RestoreLedger(sim->ledger().contents());
-  Until([&] { return !sim->Map().settled(); });
-  Until([&] { return sim->Map().settled(); });
+  Until([&] { return sim->Map().generation().number() > 0 && sim->Map().members_size() > 0; });
   for (Program& meta : sim->metas()) sim->Start(meta);
   Slow(sim->ledger().place().id, sim->metas()[0].id(), 200ms);
   sim->RunFor(10s);
@@ -187,7 +189,7 @@ TEST_P(Story, APoolThatAnOperatorFoundsInAWipedLedgerWaitsForOldLeases) {
   for (Program& meta : sim->metas()) Cut(Client(1), meta);
   for (Program& meta : sim->metas()) sim->Kill(meta);
   sim->ReplaceLedger({});
-  sim->Found(meta::Ground::kEmpty, [&] { sim->Start(sim->metas()[0]); });
+  sim->Found(/*replace=*/false, [&](bool) { sim->Start(sim->metas()[0]); });
   for (Program& node : sim->nodes()) {
     if (!node.node->store().List().empty()) continue;
     sim->Kill(node);
@@ -200,6 +202,7 @@ TEST_P(Story, APoolThatAnOperatorFoundsInAWipedLedgerWaitsForOldLeases) {
 
 TEST_P(Story, ARestoreIsNoticedByItsMapIfTheRevisionHasCaughtUp) {
   Begin({.spare_metas = 1});
+  sim->on_call().Attend(/*patient=*/false);
   LedgerService::Contents backup = sim->ledger().contents();
   sim->Start(sim->metas().back());
   sim->RunFor(3s);
@@ -207,6 +210,7 @@ TEST_P(Story, ARestoreIsNoticedByItsMapIfTheRevisionHasCaughtUp) {
   sim->ReplaceLedger(std::move(backup));
   sim->RunFor(1s);
   sim->AwaitServing();
+  EXPECT_EQ(sim->on_call().recoveries(), 1U);
   EXPECT_TRUE(Put("k").yes);
 }
 

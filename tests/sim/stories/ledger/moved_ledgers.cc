@@ -1,11 +1,11 @@
-// A ledger that is copied to another address is the pool's only if the pool has not gone on without it.
-#include "stories/story.h"
+// A copy of a ledger is the pool's only once an operator has recovered the pool in it.
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
 // The checks watch the simulation's own ledger, so that plays whichever file the pool is to end up in.
-class MovedLedger : public Story {
+class MovedLedger : public LostLedger {
  protected:
   void StopMetas() {
     for (Program& meta : sim->metas()) {
@@ -25,7 +25,9 @@ class MovedLedger : public Story {
   LedgerService& Move() {
     StopMetas();
     LedgerService& old = Copy();
-    old.address = std::exchange(sim->ledger().address, "new");
+    std::swap(old.id, sim->ledger().id);
+    sim->ledger().tampered = true;
+    Attend();
     return old;
   }
 
@@ -44,7 +46,7 @@ class MovedLedger : public Story {
   }
 
   bool OldFileServesWithin(Duration span) {
-    return sim->RunUntil([&] { return !sim->metas()[1].meta->membership().unproven(); }, span);
+    return sim->RunUntil([&] { return sim->metas()[1].meta->HasInventory(*QualifiedKey(kNamespace, "k"), sim->nodes()[0].node->traffic().incarnation); }, span);
   }
 
   // Every answer goes through the checks.
@@ -77,10 +79,6 @@ TEST_P(MovedLedger, ServersThatStartTogetherOnBothFilesDoNotSplitThePool) {
   Put("old");
   StopMetas();
   LedgerService& copy = Copy();
-  if (GetParam() > 4) {  // As an etcd that is restored to other members, but for one.
-    copy.address += "," + sim->ledger().address;
-    copy.id = 2;
-  }
   StartOn(1, &copy);
   sim->RunFor(GetParam() / 2 * 300ms);
   StartOn(0, nullptr);
@@ -174,7 +172,7 @@ TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedWaitsALeaseOnlyIfTheyLostPowe
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, lose_power ? 7s + kLeaseWait : 7s)).yes);
 }
 
-// This cannot be won: the two files' owners hear no node in common, as if the other nodes had died.
+// This cannot be won: the old file is as it was, and its server hears no node that knows of the move.
 TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
   Begin({.metas = 1});
   LedgerService& old = Move();
@@ -210,13 +208,13 @@ TEST_P(MovedLedger, NorDoesAStallOfTheNewFile) {
   EXPECT_TRUE(Put("new").yes);
 }
 
-// An operator who means to change files does just this. Odd seeds leave no host to say that the server is
-// gone.
-TEST_P(MovedLedger, TheNodesGoToTheOldFileOnceTheOtherServerIsGone) {
+// Odd seeds leave no host to say that the server is gone.
+TEST_P(MovedLedger, NorDoesTheLossOfTheOtherServer) {
   BeginWithAServerOnEachFile();
   const bool lose_power = GetParam() % 2 == 1;
   sim->Kill(sim->metas()[0], lose_power);
-  EXPECT_TRUE(OldFileServesWithin(lose_power ? 35s : 4s));
+  EXPECT_FALSE(OldFileServesWithin(35s));
+  StartOn(0, nullptr);
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
@@ -225,8 +223,7 @@ TEST_P(MovedLedger, AClientFollowsAMoveThoughTheOldFilesMapHasGotFurther) {
   Begin();
   Put("k");
   StopMetas();
-  LedgerService& old = Copy();
-  old.address = std::exchange(sim->ledger().address, "new");
+  LedgerService& old = Move();
   for (int i = 0; i < 5; ++i) {
     StartOn(1, &old);
     sim->RunFor(5s);
@@ -286,7 +283,9 @@ TEST_P(MovedLedger, ANodeFollowsThoughItSleptThroughTwoMoves) {
   sim->Pause(sleeper);
   for (const char* address : {"second", "third"}) {
     StopMetas();
-    sim->ledger().address = address;
+    ++sim->ledger().id;
+    sim->ledger().tampered = true;
+    Attend();
     StartOn(0, nullptr);
     EXPECT_TRUE(Put(address).yes);
   }

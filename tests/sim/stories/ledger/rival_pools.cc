@@ -1,10 +1,10 @@
-// The ledger has one pool, and nodes have another. Where a running process knows which is later, that serves.
-#include "stories/story.h"
+// The ledger has one generation of the pool, and nodes have another.
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-using RivalPools = Story;
+using RivalPools = LostLedger;
 
 INSTANTIATE_TEST_SUITE_P(, RivalPools, testing::Range(1, 5), testing::PrintToStringParamName());
 
@@ -16,8 +16,10 @@ TEST_P(RivalPools, ALateHolderDoesNotStopTheNewPoolThoughItHasHalfOfTheNodes) {
   sim->Pause(holder);
   sim->ReplaceLedger({});
   RestartMetas(), Restart(sim->nodes()[1]);
+  Recover();
   ASSERT_TRUE(Put("new").yes);
   sim->Resume(holder);
+  Attend();
   sim->RunFor(20s);
   if (GetParam() % 2 == 0) RestartMetas(), sim->RunFor(20s);
   EXPECT_CODE(Read("new", 1, 10s), kOk);
@@ -25,7 +27,7 @@ TEST_P(RivalPools, ALateHolderDoesNotStopTheNewPoolThoughItHasHalfOfTheNodes) {
   Restart(holder);
 }
 
-// One server dies with the pool that it had begun in the empty ledger, which never served.
+// One server dies in the generation that is later restored.
 TEST_P(RivalPools, ABackupFromJustAfterAWipeIsAsGoodAsAnotherWipe) {
   Begin({.shards = 1});
   Put("k");
@@ -33,7 +35,8 @@ TEST_P(RivalPools, ABackupFromJustAfterAWipeIsAsGoodAsAnotherWipe) {
   sim->ReplaceLedger({});
   RestartMetas();
   sim->RunFor(3s);
-  ASSERT_NE(sim->Map().pool_id(), pool);
+  Recover();
+  Attend();
   const LedgerService::Contents backup = sim->ledger().contents();
   sim->Kill(sim->metas()[1]);
   sim->RunFor(30s);
@@ -43,15 +46,16 @@ TEST_P(RivalPools, ABackupFromJustAfterAWipeIsAsGoodAsAnotherWipe) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-// The nodes heard the pool in the backup before they had any, and one of its servers never came back.
-TEST_P(RivalPools, SoIsOneOfAPoolThatNodesHeardBeforeTheyJoinedTheirs) {
+// Most nodes are new to the generation in the backup, and one of its servers never comes back.
+TEST_P(RivalPools, SoIsOneFromBeforeMostNodesJoined) {
   Begin({.shards = 1});
   const uint64_t pool = sim->Map().pool_id();
   sim->ReplaceLedger({});
   RestartMetas();
   for (int i = 1; i < 4; ++i) Restart(sim->nodes()[i]);
   sim->RunFor(3s);
-  ASSERT_NE(sim->Map().pool_id(), pool);
+  Recover();
+  Attend();
   const LedgerService::Contents backup = sim->ledger().contents();
   sim->Kill(sim->metas()[1]);
   sim->RunFor(30s);
@@ -70,8 +74,8 @@ TEST_P(RivalPools, ARestartingNodeKeepsItsObjectsThoughAPoolThatNeverServedIsRes
   Begin({.shards = 1});
   LedgerService::Contents backup;
   for (const bool first : {true, false}) {
-    sim->truth().PoolReplaced();
-    sim->Found(meta::Ground::kReplace, [] {});
+    sim->truth().PoolReplaced(sim->Map().generation().number());
+    sim->Found(/*replace=*/true);
     sim->RunFor(first ? 5s : 30s);
     if (first) backup = sim->ledger().contents(), sim->Kill(sim->metas()[1]);
   }
@@ -85,13 +89,14 @@ TEST_P(RivalPools, ARestartingNodeKeepsItsObjectsThoughAPoolThatNeverServedIsRes
   sim->Resume(holder);
   sim->RunFor(70s);
   sim->ReplaceLedger(latest);
+  Recover();
   sim->RunFor(20s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-// For a moment the two servers look as if they had copies of one ledger.
 TEST_P(RivalPools, NodesDoNotWaitForAServerThatDiedBeforeItNoticedAWipe) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Put("k");
   sim->RunFor(GetParam() * 250ms);
   Cut(sim->metas()[0].id(), sim->ledger().place().id);
@@ -102,34 +107,37 @@ TEST_P(RivalPools, NodesDoNotWaitForAServerThatDiedBeforeItNoticedAWipe) {
   EXPECT_CODE(Read("k", 1, 5s), kOk);
 }
 
-// A known issue. To the nodes, this looks like a server that has been given a wrong ledger.
-TEST_P(RivalPools, ABackupOfAnEarlierPoolThatHadBeenWipedStillKeepsThePoolDown) {
+TEST_P(RivalPools, ABackupOfAGenerationThatNobodyRemembersHaltsThePoolUntilItIsRecovered) {
   Begin({.shards = 1});
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(20s);
   const LedgerService::Contents backup = sim->ledger().contents();
   sim->ReplaceLedger({});
   RestartMetas();
   for (Program& node : sim->nodes()) Restart(node);
+  Recover();
   ASSERT_TRUE(Put("k").yes);
   sim->ReplaceLedger(backup);
   sim->RunFor(60s);
   EXPECT_FALSE(sim->Await(sim->Put(0, "new", kSize, 5s)).ok());
-  for (Program& node : sim->nodes()) Restart(node);
+  Attend();
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
 }
 
 // No node remembers the earlier pool.
-TEST_P(RivalPools, AServerThatSawAPoolReplacedFoundsTheLaterOneAgainOverItsBackup) {
+TEST_P(RivalPools, ABackupFromBeforeAReplacementCostsNothing) {
   Begin({.shards = 1});
-  const uint64_t earlier = sim->Map().pool_id();
+  const uint64_t earlier = sim->Map().generation().id();
   const LedgerService::Contents backup = sim->ledger().contents();
-  sim->truth().PoolReplaced();
-  sim->Found(meta::Ground::kReplace, [] {});
-  Until([&] { return sim->Map().pool_id() != earlier; });
+  sim->truth().PoolReplaced(sim->Map().generation().number());
+  sim->Found(/*replace=*/true);
+  Until([&] { return sim->Map().generation().id() != earlier; });
   sim->RunFor(30s);
   for (Program& node : sim->nodes()) Restart(node);
   ASSERT_TRUE(Put("k").yes);
   sim->ReplaceLedger(backup);
+  Recover();
   sim->RunFor(30s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }

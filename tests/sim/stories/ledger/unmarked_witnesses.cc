@@ -1,10 +1,10 @@
-// A witness that never learned of its view is known by the view's sum of runs, whoever else has joined since.
-#include "stories/story.h"
+// The roll is not full without the members that never learned of their view, whoever else has joined since.
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class UnmarkedWitnesses : public Story {
+class UnmarkedWitnesses : public LostLedger {
  protected:
   void WipeWhileAway(int witnesses, int newcomers) {
     Begin({.nodes = witnesses + 4, .metas = 1, .shards = 1});
@@ -18,22 +18,17 @@ class UnmarkedWitnesses : public Story {
     RestartMetas(12s);
     sim->RunFor(25s);
     Heal();
-    sim->RunFor(20s);
+    sim->RunFor(5s);
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(, UnmarkedWitnesses, testing::Range(1, 4), testing::PrintToStringParamName());
 
-TEST_P(UnmarkedWitnesses, NoHoldOutlastsTheReturnOfWitnessesThatMissedTheirView) {
-  WipeWhileAway(GetParam(), GetParam());
-  EXPECT_CODE(Read("k", 1), kOk);
-}
-
-// A known issue.
-TEST_P(UnmarkedWitnesses, ButOneStillDoesIfManyMissedItAndManyHaveJoined) {
-  WipeWhileAway(9, 9);
-  EXPECT_CODE(Read("k", 1), kMiss);
-  AcceptTheRiskFor("k");
+TEST_P(UnmarkedWitnesses, NothingIsProvedAndNothingIsLost) {
+  WipeWhileAway(GetParam() == 3 ? 9 : GetParam(), GetParam() == 3 ? 9 : GetParam());
+  ExpectAnOrderIsNeeded();
+  RecoverAndKeep();
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
 }  // namespace

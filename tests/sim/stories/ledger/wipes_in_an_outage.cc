@@ -1,13 +1,13 @@
 // The ledger is away for a while, and comes back empty. A node has lost its memory meanwhile.
-#include "stories/story.h"
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class WipeInAnOutage : public Story {
+class WipeInAnOutage : public LostLedger {
  protected:
-  // The first meta server is the first to see the empty ledger. Says whether "k" is then held.
-  bool EndsInAHold(bool first_server_restarts) {
+  // The first meta server is the first to see the empty ledger. No order is needed.
+  void ExpectLeasesToProve(bool first_server_restarts) {
     Begin({.nodes = 8});
     Put("k");
     const Program& holder = *Holders("k")[0];
@@ -21,27 +21,21 @@ class WipeInAnOutage : public Story {
     sim->ReplaceLedger({});
     Cut(sim->metas()[1].id(), sim->ledger().place().id);
     sim->ledger().Reopen();
-    Until([&] { return sim->Map().pool_id() != 0; });
+    Until([&] { return Halted(); });
     Heal();
     for (const Program& meta : sim->metas()) Slow(sim->ledger().place().id, meta.id(), 100ms);
     sim->RunFor(25s);
-    return holder.Doubts(Latest("k").version);
+    Recover();
+    EXPECT_FALSE(sim->RunUntil([&] { return !holder.node->store().leases().CoverAll(holder.process->Now()); }, 25s));
+    EXPECT_CODE(Read("k"), kOk);
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(, WipeInAnOutage, testing::Range(1, 5), testing::PrintToStringParamName());
 
-TEST_P(WipeInAnOutage, EndsNoLeaseIfTheMetaServersHaveRunThroughIt) {
-  EXPECT_FALSE(EndsInAHold(/*first_server_restarts=*/false));
-  EXPECT_CODE(Read("k"), kOk);
-}
+TEST_P(WipeInAnOutage, EndsNoLeaseIfTheMetaServersHaveRunThroughIt) { ExpectLeasesToProve(/*first_server_restarts=*/false); }
 
-// A known issue. That server begins another pool, and no lease is renewed until the nodes' own is back.
-TEST_P(WipeInAnOutage, ButItStillEndsThemIfAServerThatHasRestartedSeesItFirst) {
-  EXPECT_TRUE(EndsInAHold(/*first_server_restarts=*/true));
-  EXPECT_CODE(Read("k"), kMiss);
-  AcceptTheRiskFor("k");
-}
+TEST_P(WipeInAnOutage, NorIfAServerThatHasRestartedSeesItFirst) { ExpectLeasesToProve(/*first_server_restarts=*/true); }
 
 }  // namespace
 }  // namespace rangewell::sim

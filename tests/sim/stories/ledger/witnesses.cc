@@ -1,10 +1,10 @@
-// Witnesses keep a log's latest tombstones, so what the ledger loses costs those keys and no others.
-#include "stories/story.h"
+// Witnesses show what the ledger has lost. A node that may have missed it stays out whole, until it is told.
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class Witnesses : public Story {
+class Witnesses : public LostLedger {
  protected:
   void PutBoth(uint32_t replicas) {
     Put("removed", replicas);
@@ -34,21 +34,18 @@ class Witnesses : public Story {
     sim->Kill(first());
   }
 
-  // The third node holds both keys too, in memory. The second knew of the remove, and has failed.
-  void BeginWithAHeldDiskAndARemoveThatOnlyADiskKnows(int later_changes) {
+  // The third node has both keys too, in memory. The second knew of the remove, and has failed.
+  void BeginWithARemoveThatOnlyADiskKnows() {
     BeginWithAStoppedNode(3);
     MakeAbsent(sim->nodes()[2]);
     ASSERT_TRUE(Remove("removed").ok());
-    if (later_changes > 0) LogTombstones(later_changes);
     sim->RunFor(7s);
     sim->Kill(sim->nodes()[1]);
     sim->ReplaceLedger({});
     RestartMetas();
     sim->Resume(sim->nodes()[2]);
-    sim->RunFor(20s);
     sim->Start(first());
-    Until([&] { return first().Doubts(kept); });
-    sim->RunFor(5s);
+    sim->RunFor(20s);
   }
 
   void BeginWithARestoreAfterAWipe(int later_changes) {
@@ -59,21 +56,21 @@ class Witnesses : public Story {
     sim->ReplaceLedger({});
     RestartMetas();
     for (int i = 1; i < 3; ++i) sim->Resume(sim->nodes()[i]);
+    RecoverAndKeep();
     sim->RunFor(20s);
     ASSERT_TRUE(Remove("removed").ok());
     if (later_changes > 0) Remove("k");  // So that nothing sound is left to lose.
     for (int i = 0; i < later_changes; ++i) Remove("other " + std::to_string(i));
     sim->ReplaceLedger(std::move(unwitnessed));
     if (GetParam() > 2) RestartMetas();
+    RecoverAndKeep();
     sim->RunFor(20s);
   }
 
   // The third node followed one history, and the second's disk tells of another. Then the first starts.
   void BeginWithTwoLostHistories(bool with_a_remove) {
     BeginWithAStoppedNode(3);
-    if (with_a_remove) {  // It must reach that disk's label.
-      for (Medium& medium : sim->nodes()[1].media) medium.one_write_fails_in = 0;
-    }
+    for (Medium& medium : sim->nodes()[1].media) medium.one_write_fails_in = 0;
     const LedgerService::Contents before = sim->ledger().contents();
     sim->Pause(sim->nodes()[2]);
     RestartMetas();
@@ -89,7 +86,9 @@ class Witnesses : public Story {
     sim->ReplaceLedger({});
     RestartMetas();
     sim->Start(sim->nodes()[1]);
-    sim->RunFor(30s);
+    sim->Start(first());
+    ExpectAnOrderIsNeeded();
+    RecoverAndKeep();
     StartFirst();
   }
 
@@ -103,6 +102,7 @@ class Witnesses : public Story {
   void GoBackTo(LedgerService::Contents backup) {
     sim->ReplaceLedger(GetParam() % 2 == 0 ? LedgerService::Contents() : std::move(backup));
     if (GetParam() > 2) RestartMetas();
+    Recover();
     sim->RunFor(40s);
   }
 
@@ -116,14 +116,20 @@ class Witnesses : public Story {
     sim->RunFor(20s);
   }
 
+  // The log has lost the remove, so the first node's replicas can only be dropped together.
   void Return() {
     StartFirst();
     EXPECT_CODE(Read("removed", 1, 20s), kMiss);
-    EXPECT_FALSE(first().Holds(removed));
+    EXPECT_TRUE(StaysOutWith(first(), kept) && StaysOutWith(first(), removed));
+    EXPECT_EQ(ExpectAnOrderIsNeeded().unproved, std::vector{first().address});
+    RecoverAndDrop();
+    sim->RunFor(5s);
+    EXPECT_FALSE(first().node->store().Find(removed));
+    EXPECT_CODE(Read("removed", 1, 20s), kMiss);
   }
 
   // And not because a repair has brought it back.
-  bool ServesTheOtherKey() { return first().Holds(kept) && !first().Doubts(kept) && !copied_back; }
+  bool ServesTheOtherKey() { return first().Holds(kept) && !first().StaysOut() && !copied_back; }
   Program& first() { return sim->nodes()[0]; }
 
   Version removed, kept;
@@ -132,13 +138,12 @@ class Witnesses : public Story {
 
 INSTANTIATE_TEST_SUITE_P(, Witnesses, testing::Range(1, 5), testing::PrintToStringParamName());
 
-TEST_P(Witnesses, OneLostWriteCostsAnAbsentNodeOnlyThatKey) {
+TEST_P(Witnesses, OneLostWriteKeepsAnAbsentNodeOut) {
   BeginWithASleeper();
   const LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(Remove("removed").yes);
   for (int times = 0; times < 2; ++times) GoBackTo(before);
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
 TEST_P(Witnesses, SoItDoesInALongLogOfWhichTheLedgerHasTheRest) {
@@ -148,9 +153,9 @@ TEST_P(Witnesses, SoItDoesInALongLogOfWhichTheLedgerHasTheRest) {
   ASSERT_TRUE(Remove("removed").yes);
   sim->ReplaceLedger(std::move(before));
   RestartMetas();
+  Recover();
   sim->RunFor(10s);
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
 TEST_P(Witnesses, SoItDoesIfTheBackupIsOlderThanAllThatTheyRemember) {
@@ -160,10 +165,9 @@ TEST_P(Witnesses, SoItDoesIfTheBackupIsOlderThanAllThatTheyRemember) {
   ASSERT_TRUE(Remove("removed").ok());
   sim->ReplaceLedger(std::move(before));
   if (GetParam() > 2) RestartMetas();
+  Recover();
   sim->RunFor(40s);
   Return();
-  if (first().InDoubt()) AcceptTheRiskFor("k");  // It has slept through epochs that nobody remembers.
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
 TEST_P(Witnesses, SoItDoesIfAnEarlierOwnerPutItsTombstoneInABatch) {
@@ -176,7 +180,6 @@ TEST_P(Witnesses, SoItDoesIfAnEarlierOwnerPutItsTombstoneInABatch) {
   EXPECT_CODE(Remove("one more"), kOk);  // The witnesses then have only what this owner sends.
   for (int times = 0; times < 2; ++times) GoBackTo(before);
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
 TEST_P(Witnesses, SoItDoesIfEveryWitnessHasStartedSinceThatOwner) {
@@ -189,7 +192,6 @@ TEST_P(Witnesses, SoItDoesIfEveryWitnessHasStartedSinceThatOwner) {
   sim->RunFor(20s);
   GoBackTo(std::move(before));
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
 TEST_P(Witnesses, SoItDoesIfTheNextOwnerDiesBeforeItHasReadThatBatch) {
@@ -208,7 +210,6 @@ TEST_P(Witnesses, SoItDoesIfTheNextOwnerDiesBeforeItHasReadThatBatch) {
   sim->Start(sim->metas()[0]);
   GoBackTo(std::move(before));
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
 // It is the last tombstone of the last batch but one.
@@ -227,30 +228,26 @@ TEST_P(Witnesses, ALostRemoveFromJustBeforeThatBatchIsNotUndone) {
   sim->RunFor(10s);
   EXPECT_CODE(Remove("one more"), kOk);
   GoBackTo(std::move(before));
-  ExcuseDrop(first(), "k");
   Return();
   Restart(sim->nodes()[5]);
 }
 
 TEST_P(Witnesses, TwoHistoriesWithoutAChangeCostADiskNothingAfterAWipe) {
   BeginWithTwoLostHistories(/*with_a_remove=*/false);
-  EXPECT_TRUE(first().Doubts(kept));
+  EXPECT_TRUE(ServesTheOtherKey());
 }
 
-// A known issue. Only the later history's tombstones are logged again.
-TEST_P(Witnesses, ButOneRemoveInTheEarlierOfThemStillEmptiesIt) {
+TEST_P(Witnesses, NorDoesARemoveInTheEarlierOfThem) {
   BeginWithTwoLostHistories(/*with_a_remove=*/true);
-  EXPECT_FALSE(first().Doubts(kept));
-  EXPECT_TRUE(copied_back);
+  EXPECT_TRUE(ServesTheOtherKey());
 }
 
-TEST_P(Witnesses, ALostRemoveThatTheyHadNoRoomForIsNotUndone) {
+TEST_P(Witnesses, ALostRemoveAmongManyIsNotUndone) {
   BeginWithASleeper();
   LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(Remove("removed").yes);
   LogTombstones(64);
   GoBackTo(std::move(before));
-  ExcuseDrop(first(), "k");
   Return();
 }
 
@@ -262,7 +259,6 @@ TEST_P(Witnesses, NorIsOneThatLeftNoTombstoneForAForgottenNode) {
   ASSERT_TRUE(Remove("removed").yes);
   ASSERT_TRUE(Head("removed").tombstones().empty());
   GoBackTo(std::move(before));
-  ExcuseDrop(first(), "k");
   Return();
 }
 
@@ -288,12 +284,11 @@ TEST_P(Witnesses, NorIfThePoolHasSinceGotItsFirstDisk) {
   Until([&] { return Head("k").has_checkpoint(); });
   sim->RunFor(3s);
   GoBackTo(std::move(before));
-  ExcuseDrop(first(), "k");
   Return();
 }
 
-TEST_P(Witnesses, OneThatComesAfterTheRepairCostsAbsentNodesOnlyWhatWasRemoved) {
-  Begin({.nodes = 4, .metas = 1, .shards = 1, .dated_epochs = true});
+TEST_P(Witnesses, NodesThatMissedTheOnlyWitnessAreNotProved) {
+  Begin({.nodes = 4, .metas = 1, .shards = 1});
   PutBoth(4);
   sim->RunFor(12s);
   Program& late = sim->nodes()[3];
@@ -306,24 +301,25 @@ TEST_P(Witnesses, OneThatComesAfterTheRepairCostsAbsentNodesOnlyWhatWasRemoved) 
   sim->RunFor(12s);
   for (int i = 1; i < 3; ++i) sim->Resume(sim->nodes()[i]);
   sim->Start(sim->metas()[0]);
-  sim->RunFor(20s);
-  if (GetParam() > 2) Put("meanwhile");
+  EXPECT_EQ(ExpectAnOrderIsNeeded().unproved.size(), 2U);
   sim->Resume(late);
-  sim->RunFor(20s);
+  sim->RunFor(5s);
+  EXPECT_EQ(ExpectAnOrderIsNeeded().unproved.size(), 2U);  // It is proved, and shows that they are behind.
+  RecoverAndDrop();
+  if (GetParam() > 2) Put("meanwhile");
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
+  EXPECT_CODE(Read("k", 1), kOk);
 }
 
-TEST_P(Witnesses, AStoppedNodesDiskLosesOnlyWhatWasRemoved) {
+TEST_P(Witnesses, AStoppedNodesDiskStaysOutToo) {
   BeginWithAStoppedNode(3);
   LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(Remove("removed").ok());
   GoBackTo(std::move(before));
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
-TEST_P(Witnesses, ItUndoesNoRemoveThatTheyHadNoRoomFor) {
+TEST_P(Witnesses, SoDoesACopyOfARunningNodesDisk) {
   BeginWithAStoppedNode(3);
   // This is a copy. The node runs meanwhile, so none is absent, and the tombstones raise no floor.
   std::vector<Medium> disks = first().media;
@@ -338,7 +334,7 @@ TEST_P(Witnesses, ItUndoesNoRemoveThatTheyHadNoRoomFor) {
   Return();
 }
 
-TEST_P(Witnesses, NorDoesADiskThatIsAlreadyHeldWhenThoseAreLost) {
+TEST_P(Witnesses, ADiskThatIsOutStaysOutThroughAnotherLoss) {
   BeginWithAStoppedNode(3);
   sim->Start(first());
   Put("again");
@@ -354,81 +350,80 @@ TEST_P(Witnesses, NorDoesADiskThatIsAlreadyHeldWhenThoseAreLost) {
   Remove("again");
   sim->ReplaceLedger(std::move(nearly_all));
   RestartMetas();
+  Recover();
   sim->Kill(first());
   first().media = std::move(disks);
   sim->Start(first());
-  Until([&] { return first().Doubts(removed); });
+  Until([&] { return StaysOutWith(first(), removed); });
   sim->RunFor(5s);
 
   sim->ReplaceLedger({});
   sim->RunFor(20s);
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  EXPECT_TRUE(StaysOutWith(first(), removed));
+  RecoverAndDrop();
   sim->RunFor(10s);
   EXPECT_FALSE(first().Holds(removed));
   EXPECT_CODE(Read("removed", 1, 20s), kMiss);
 }
 
-TEST_P(Witnesses, AHeldDiskLosesOnlyThatKeyWhenAnotherDiskTellsOfALostRemove) {
-  BeginWithAHeldDiskAndARemoveThatOnlyADiskKnows(/*later_changes=*/0);
+TEST_P(Witnesses, NothingIsProvedOrDroppedWhenOnlyADiskTellsOfALostRemove) {
+  BeginWithARemoveThatOnlyADiskKnows();
+  ExpectAnOrderIsNeeded();
   sim->Start(sim->nodes()[1]);
   sim->RunFor(30s);
-  EXPECT_TRUE(first().Doubts(kept) && sim->nodes()[2].Doubts(kept));
-  AcceptTheRiskFor("k");
+  EXPECT_EQ(ExpectAnOrderIsNeeded().unproved.size(), 3U);
+  EXPECT_FALSE(Read("removed", 1, 5s).ok());
+  for (const int node : {0, 2}) EXPECT_TRUE(sim->nodes()[node].node->store().Find(kept));
+  const Result<meta::RecoveryPlan> plan = sim->Recover(meta::RecoveryOptions::kKeep, {sim->nodes()[1].address});
+  ASSERT_TRUE(plan.ok());
+  sim->RunFor(10s);
+  RecoverAndDrop();
   EXPECT_CODE(Read("k", 1, 20s), kOk);
   EXPECT_CODE(Read("removed", 1, 20s), kMiss);
   for (Program& node : sim->nodes()) Until([&] { return !node.Holds(removed); });
 }
 
-// A known issue. The disk's label no longer says which key that was.
-TEST_P(Witnesses, AHeldDiskIsStillEmptiedWhenAnotherDiskTellsOfManyLostChanges) {
-  BeginWithAHeldDiskAndARemoveThatOnlyADiskKnows(/*later_changes=*/64);
-  ExcuseDrop(first(), "k");
-  sim->Start(sim->nodes()[1]);
-  const auto dropped = [&](const Program& node) { return !node.node->store().Find(kept); };
-  ASSERT_FALSE(dropped(sim->nodes()[2]));
-  const auto either = [&] { return dropped(first()) || dropped(sim->nodes()[2]); };
-  sim->RunUntil(either, 30s);  // The checker may end the run at the first node's drop.
-  EXPECT_TRUE(either());
-  sim.reset();
-}
-
 // The backup ends with entries that no node saw, so the history after the wipe does not go on from it.
-TEST_P(Witnesses, RestoringAWipedLedgerCostsOnlyWhatWasRemovedMeanwhile) {
+TEST_P(Witnesses, RestoringAWipedLedgerUndoesNoRemove) {
   BeginWithARestoreAfterAWipe(/*later_changes=*/0);
   Return();
-  AcceptTheRiskFor("k");
   EXPECT_CODE(Read("k", 1, 20s), kOk);
   EXPECT_CODE(Read("removed", 1, 20s), kMiss);
-  Until([&] { return ServesTheOtherKey(); });
 }
 
-TEST_P(Witnesses, NorDoesItUndoARemoveThatTheyHadNoRoomFor) {
+TEST_P(Witnesses, NorDoesItUndoOneOfMany) {
   BeginWithARestoreAfterAWipe(/*later_changes=*/64);
   Return();
   EXPECT_FALSE(first().node->store().Find(removed));
 }
 
-TEST_P(Witnesses, ARunningServerVouchesForTheDiskOfItsOnlyNode) {
+TEST_P(Witnesses, TheDiskOfTheOnlyNodeIsKeptByOrder) {
   BeginWithAStoppedNode(1);
   sim->ReplaceLedger({});
   sim->RunFor(GetParam() % 2 == 0 ? 2s : 60s);
   sim->Start(first());
+  sim->RunFor(2s);
+  ExpectAnOrderIsNeeded();
+  RecoverAndKeep();
   sim->RunFor(20s);
   EXPECT_CODE(Read("k"), kOk);
 }
 
 // Its last run may have been the only witness of a remove.
-TEST_P(Witnesses, WithoutThatServerTheDiskIsHeld) {
+TEST_P(Witnesses, SoIsADiskThatComesLater) {
   BeginWithAStoppedNode(3);
   sim->ReplaceLedger({});
   RestartMetas();
+  Recover();
   sim->RunFor(20s);
   sim->Start(first());
-  AcceptTheRiskFor("k");
+  Until([&] { return StaysOutWith(first(), kept); });
+  RecoverAndKeep();
+  sim->RunFor(5s);
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
-TEST_P(Witnesses, ASecondWipeDoesNotCountTheRecalledBatchAsMissed) {
+TEST_P(Witnesses, ARemoveBeforeTwoWipesIsNotUndone) {
   Begin({.nodes = 6, .metas = 1, .shards = 1});
   PutBoth(6);
   MakeAbsent(sim->nodes()[5]);
@@ -442,12 +437,9 @@ TEST_P(Witnesses, ASecondWipeDoesNotCountTheRecalledBatchAsMissed) {
     GoBackTo({});
   }
   Return();
-  EXPECT_TRUE(ServesTheOtherKey());
 }
 
-// The restored head has tombstones, so the repair ends a batch with some of those that came after the
-// recalled one. The remove is among them, and no witness has that batch at the wipe.
-TEST_P(Witnesses, ButWhatCameAfterThatBatchStillCounts) {
+TEST_P(Witnesses, NorIsOneBeforeARestoreAndAWipe) {
   Begin({.nodes = 6, .metas = 1, .shards = 1});
   PutBoth(6);
   MakeAbsent(sim->nodes()[5]);

@@ -1,16 +1,25 @@
 // A ledger that is not the pool's, or that has been wiped, costs no object.
 #include <ranges>
 
-#include "stories/story.h"
+#include "stories/ledger/lost_ledger.h"
 
 namespace rangewell::sim {
 namespace {
 
-class LedgerStory : public Story {
+class LedgerStory : public LostLedger {
  protected:
   // With a place of its own, and so another address.
   LedgerService& OtherLedger() {
     return other_.emplace(sim->scheduler(), sim->network(), Place{900, sim->ledger().place().host + 1});
+  }
+
+  // The ledger is wiped, and an operator founds the pool again and gives its objects up.
+  void BeginAgain() {
+    sim->ledger().Close();
+    sim->ReplaceLedger({});
+    sim->Found(/*replace=*/false, [&](bool) { sim->RestoreLedger(sim->ledger().contents()), sim->ledger().Reopen(); });
+    Until([&] { return !sim->ledger().closed(); });
+    Attend();
   }
 
   void RestartWith(Program& meta, LedgerService* wrong_ledger) {
@@ -74,9 +83,10 @@ TEST_P(LedgerStory, AForwardedCallIsNotAnsweredByAServerOfAnotherPool) {
   };
   EXPECT_EQ(answer(), wire::Message::kPlacements);
 
-  for (Program& node : sim->nodes()) Cut(node, owner);  // They would disown it, and it would answer nobody.
+  owner.wrong_pool_id = 7;
   RestartWith(owner, &OtherLedger());
-  Until([&] { return owner.meta->membership().map().pool_id() != 0; });
+  owner.wrong_pool_id = 0;
+  Until([&] { return owner.meta->membership().halted(); });
   EXPECT_EQ(answer(), wire::Message::BODY_NOT_SET);
   EXPECT_NE(wire::FindMember(between.meta->membership().map(), lookup.forward_to()), nullptr);
 }
@@ -112,7 +122,8 @@ TEST_P(LedgerStory, AServerWithAnEmptyLedgerDoesNotTakeThePoolOverInAnOutage) {
   sim->RunFor(20s);
   sim->Resume(sleeper);
   sim->RunFor(5s);
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  EXPECT_EQ(sim->Map().generation().number(), 0U);
+  EXPECT_EQ(sim->Map().halted(), "");
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
@@ -232,6 +243,7 @@ TEST_P(LedgerStory, AServerThatWasShownAnEmptyLedgerForAWhileRejoinsItsPool) {
 // As when that member is behind a load balancer.
 TEST_P(LedgerStory, AnEmptyLedgerThatAnswersSomeCallsCostsNothing) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Put("k");
   const uint64_t pool = sim->Map().pool_id();
   LedgerService& other = OtherLedger();
@@ -250,7 +262,8 @@ TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   const LedgerService::Contents last = sim->ledger().contents();
-  const uint64_t pool = sim->Map().pool_id();
+  const uint64_t generation = sim->Map().generation().id();
+  Attend();
   sim->RestoreLedger(last);
   sim->RunFor(2s);
   EXPECT_TRUE(Put("other").yes);
@@ -260,7 +273,7 @@ TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
   EXPECT_EQ(Holders("other").size(), 2);
 
   sim->RunFor(20s);
-  EXPECT_NE(sim->Map().pool_id(), pool);
+  EXPECT_NE(sim->Map().generation().id(), generation);
   EXPECT_CODE(Read("k", 1, 10s), kMiss);
 }
 
@@ -273,7 +286,7 @@ TEST_P(LedgerStory, AWipeCostsNoObjectAndBringsNoneBack) {
   ASSERT_TRUE(Remove("removed").yes && Put("new").yes);
   const uint64_t pool = sim->Map().pool_id();
   sim->ReplaceLedger({});
-  ExcuseDrop(sleeper, "k");
+  Attend();
   if (GetParam() % 2 == 0) RestartMetas(GetParam() > 4 ? 20s : 0s);
   sim->Resume(sleeper);
   for (int i = 0; i < 80; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
@@ -290,14 +303,14 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
   sim->Pause(sleeper);
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
-  const uint64_t pool = sim->Map().pool_id();
+  const uint64_t generation = sim->Map().generation().id();
   if (GetParam() % 2 == 0) {  // Then nobody in the later pool has ever heard of the earlier one.
     for (Program& meta : sim->metas()) sim->Kill(meta);
     for (Program& node : sim->nodes()) {
       if (&node != &sleeper) sim->Kill(node);
     }
   }
-  sim->RestoreLedger({});
+  BeginAgain();
   RestartMetas();
   for (Program& node : sim->nodes()) sim->Start(node);
   ASSERT_TRUE(Put("other").yes);
@@ -316,7 +329,7 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
     EXPECT_CODE(Read("other", 1), kOk);
   }
   sim->RunFor(2s);
-  EXPECT_NE(sim->Map().pool_id(), pool);
+  EXPECT_NE(sim->Map().generation().id(), generation);
   EXPECT_TRUE(Put("k").yes);
 }
 
@@ -331,11 +344,11 @@ TEST_P(LedgerStory, ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool) 
   sim->Pause(sleeper);
   for (Program& meta : sim->metas()) sim->Kill(meta);
   if (!away) each_other_node([&](Program& node) { sim->Kill(node); });
-  sim->RestoreLedger({});
+  BeginAgain();
   RestartMetas();
   each_other_node([&](Program& node) { sim->Start(node); });
   ASSERT_TRUE(Put("k").yes);
-  const uint64_t pool = sim->Map().pool_id();
+  const uint64_t generation = sim->Map().generation().id();
 
   if (away) each_other_node([&](Program& node) { sim->Pause(node); });
   RestartMetas(15s);
@@ -343,7 +356,7 @@ TEST_P(LedgerStory, ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool) 
   sim->RunFor(15s);
   each_other_node([&](Program& node) { sim->Resume(node); });
   sim->RunFor(5s);
-  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_EQ(sim->Map().generation().id(), generation);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
@@ -356,8 +369,8 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneI
   sim->Pause(sleeper);
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
-  const uint64_t pool = sim->Map().pool_id();
-  sim->RestoreLedger({});
+  const uint64_t generation = sim->Map().generation().id();
+  BeginAgain();
   RestartMetas();
   ASSERT_TRUE(Put("other").yes);
   ASSERT_TRUE(Remove("k").ok());
@@ -369,7 +382,7 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneI
   RestartMetas();
   sim->Resume(sleeper);
   sim->RunFor(20s);
-  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_EQ(sim->Map().generation().id(), generation);
   EXPECT_EQ(sim->metas()[0].meta->Describe().objects(), 1);
   EXPECT_TRUE(sleeper.Holds(version));
   sim->RestoreLedger(backup);  // As it should have been, before the checks read the key.
@@ -382,7 +395,7 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPo
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   for (int wipes = 0; wipes < 2; ++wipes) {
-    sim->RestoreLedger({});
+    BeginAgain();
     RestartMetas();  // So that nobody remembers the pool before.
     EXPECT_TRUE(Put("k").yes);
   }
@@ -393,6 +406,7 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPo
 
 TEST_P(LedgerStory, ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Put("k", /*replicas=*/1);
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
@@ -406,9 +420,10 @@ TEST_P(LedgerStory, ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
-// The other nodes have restarted, so the servers find nobody who remembers the pool, and found another.
+// The other nodes have restarted, so nobody who answers remembers the pool.
 TEST_P(LedgerStory, AnEmptyNodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThem) {
   Begin();
+  sim->on_call().Attend(/*patient=*/false);
   Program& sleeper = sim->nodes()[0];
   sim->Pause(sleeper);
   sim->ReplaceLedger({});

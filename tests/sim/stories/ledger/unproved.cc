@@ -1,14 +1,12 @@
-// A repaired log vouches for no node that was away, until every node that could know better has been heard.
-#include <unistd.h>
-
-#include "stories/story.h"
+// Replicas that nothing proves are neither served nor dropped, until an operator says which.
+#include "stories/ledger/lost_ledger.h"
 #include "wire/figures.h"
 
 namespace rangewell::sim {
 namespace {
 
-// The pools have one shard, and their epochs have no date, which is as if the date were wrong.
-class HeldReplicas : public Story {
+// The pools have one shard.
+class Unproved : public LostLedger {
  protected:
   // Puts "k" and "other" on every node, and then makes one of them absent.
   void PutOnASleeper() {
@@ -18,13 +16,13 @@ class HeldReplicas : public Story {
     MakeAbsent(*sleeper);
   }
 
-  void LoseAllButTheSleeper(const LedgerService::Contents& ledger = {}) {
+  // The ledger goes back in place, and nobody is left who could tell.
+  void LoseAllButTheSleeper(const LedgerService::Contents& ledger) {
     sim->Kill(sim->metas()[0]);
     for (Program& node : sim->nodes()) {
       if (&node != sleeper) Restart(node);
     }
     sim->ReplaceLedger(ledger);
-    if (ledger.cells.empty()) sim->Resume(*sleeper);  // Or the others would begin a new pool.
     sim->Start(sim->metas()[0]);
     sim->RunFor(40s);
   }
@@ -33,7 +31,13 @@ class HeldReplicas : public Story {
     shape.metas = 1, shape.shards = 1;
     Begin(shape);
     PutOnASleeper();
-    LoseAllButTheSleeper();
+    sim->ReplaceLedger({});
+    for (Program& node : sim->nodes()) {
+      if (&node != sleeper) Restart(node);
+    }
+    Recover();
+    sim->RunFor(40s);
+    sim->Resume(*sleeper);
     ExpectHeld(version);
   }
 
@@ -54,10 +58,12 @@ class HeldReplicas : public Story {
     for (Program& meta : sim->metas()) sim->RunFor(500ms), Restart(meta);
     sim->RunFor(1s);
     sim->Start(emptied);
+    Recover();
     EXPECT_CODE(Remove("k"), kOk);
     Heal();
-    Until([&] { return away.InDoubt() || !away.Holds(version); });
-    EXPECT_TRUE(!away.InDoubt() || sim->Forget("witnesses").ok());
+    Until([&] { return sim->on_call().IsNeeded(); });
+    sim->RunFor(2s);
+    RecoverAndKeep();
     sim->RunFor(20s);
     return away.Holds(version);
   }
@@ -81,14 +87,16 @@ class HeldReplicas : public Story {
     EXPECT_TRUE(Has(wanted));
   }
   void ExpectStillRemoved() {
-    EXPECT_CODE(Read("k"), kMiss);
-    EXPECT_CODE(Remove("k"), kOk);  // Again, since an operator accepts the risk as the story ends.
+    EXPECT_TRUE(StatusNamesTheCommand());
+    RecoverAndDrop();
+    EXPECT_CODE(Read("k", 0, 30s), kMiss);
   }
   bool StatusNamesTheCommand() {
     PoolStatus status;
     wire::TakeFigures(sim->metas()[0].meta->Describe(), status);
+    status.advice.push_back(sim->metas()[0].meta->Describe().halted());
     return std::ranges::any_of(status.advice, [](const std::string& advice) {
-      return advice.find("rangewell forget witnesses") != std::string::npos;
+      return advice.find("rangewell recover") != std::string::npos;
     });
   }
 
@@ -96,9 +104,9 @@ class HeldReplicas : public Story {
   Version version, other;
 };
 
-INSTANTIATE_TEST_SUITE_P(, HeldReplicas, testing::Range(1, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, Unproved, testing::Range(1, 5), testing::PrintToStringParamName());
 
-TEST_P(HeldReplicas, AreMissesWhileTheirNodeRestartsAndAreHeldAfterwards) {
+TEST_P(Unproved, AreMissesWhileTheirNodeRestartsAndStayOutAfterwards) {
   BeginWithAHolder();
   sim->StopToRestart(*sleeper);
   sim->RunFor(1s);
@@ -107,7 +115,7 @@ TEST_P(HeldReplicas, AreMissesWhileTheirNodeRestartsAndAreHeldAfterwards) {
   ExpectHeld(version);
 }
 
-TEST_P(HeldReplicas, AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted) {
+TEST_P(Unproved, AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   ASSERT_TRUE(Remove("k").yes);
@@ -118,14 +126,13 @@ TEST_P(HeldReplicas, AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted) {
   }
   sim->ReplaceLedger({});
   sim->ledger().Reopen();
-  if (GetParam() % 2 == 0) sim->RunFor(20s);
+  if (GetParam() % 2 == 0) Recover(), sim->RunFor(20s);
   sim->Resume(*sleeper);
   ExpectHeld(version);
   ExpectStillRemoved();
-  EXPECT_TRUE(StatusNamesTheCommand());
 }
 
-TEST_P(HeldReplicas, AWrongDateUndoesNoRemoveThatIsMadeAfterARestore) {
+TEST_P(Unproved, NorDoesARestoreUndoOneThatIsMadeAfterIt) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
@@ -138,7 +145,7 @@ TEST_P(HeldReplicas, AWrongDateUndoesNoRemoveThatIsMadeAfterARestore) {
   ExpectStillRemoved();
 }
 
-TEST_P(HeldReplicas, NorIfEveryNodeOfTheLostHistoryReturns) {
+TEST_P(Unproved, NorIfEveryNodeOfTheLostHistoryReturns) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
@@ -157,7 +164,7 @@ TEST_P(HeldReplicas, NorIfEveryNodeOfTheLostHistoryReturns) {
   ExpectStillRemoved();
 }
 
-TEST_P(HeldReplicas, TheyAreServedAgainWhenTheLastWitnessIsBackButForThoseRemovedMeanwhile) {
+TEST_P(Unproved, TheyAreProvedWhenTheLastWitnessIsBack) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   Program& witness = NodeOtherThan(*sleeper);
@@ -167,53 +174,59 @@ TEST_P(HeldReplicas, TheyAreServedAgainWhenTheLastWitnessIsBackButForThoseRemove
   sim->RunFor(15s);
   sim->Start(sim->metas()[0]);
   ExpectHeld(version);
-  EXPECT_CODE(Remove("k"), kOk);
+  ExpectAnOrderIsNeeded();
   if (GetParam() % 2 == 0) RestartMetas();
   sim->Resume(witness);
+  sim->RunFor(5s);
+  Recover();
+  EXPECT_CODE(Remove("k"), kOk);
   ExpectNotServed(version);
   EXPECT_TRUE(Served(other));
   EXPECT_CODE(Read("other"), kOk);
   EXPECT_FALSE(StatusNamesTheCommand());
 }
 
-TEST_P(HeldReplicas, AHolderServesNewObjectsAndAnOperatorCanHaveItServeTheOld) {
+// With even seeds the log has ceased to leave it tombstones, and an order to keep still destroys nothing.
+TEST_P(Unproved, AnOperatorCanHaveThemServedButForThoseReplacedMeanwhile) {
   BeginWithAHolder();
-  EXPECT_TRUE(Put("k", /*replicas=*/4).yes);
-  EXPECT_TRUE(Served(Latest("k").version));
-  EXPECT_TRUE(sim->Forget("absent").ok());
+  EXPECT_TRUE(Put("k", /*replicas=*/3).yes);
+  if (GetParam() % 2 == 0) {
+    EXPECT_TRUE(sim->Forget("absent").ok());
+  }
   ExpectHeld(other);
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  RecoverAndKeep();
   ExpectNotServed(version);
   EXPECT_CODE(Read("other"), kOk);
 }
 
-TEST_P(HeldReplicas, AHoldOutlastsARestartThatKeepsMemory) {
+TEST_P(Unproved, TheyStayOutThroughARestartThatKeepsMemory) {
   BeginWithAHolder({.drives = GetParam() % 2});
   sim->StopToRestart(*sleeper);
   sim->RunFor(2s);
   sim->Resume(*sleeper);
   ExpectHeld(version);
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  RecoverAndKeep();
   Until([&] { return Served(version); });
 }
 
-TEST_P(HeldReplicas, ANodeWhoseLeaseRunsHoldsNothingThoughAWitnessDiesWithTheLedger) {
+TEST_P(Unproved, ANodeWhoseLeaseRunsIsProvedThoughAWitnessDiesWithTheLedger) {
   Begin({.metas = 1, .shards = 1});
   Put("k", /*replicas=*/4);
   sim->RunFor(12s);
   sim->Kill(sim->nodes()[GetParam() % 4]);
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(30s);
   EXPECT_FALSE(StatusNamesTheCommand());
-  RestartMetas(15s);  // The gap is still open, but they have been synced since.
+  RestartMetas(15s);
   sim->RunFor(30s);
   EXPECT_FALSE(StatusNamesTheCommand());
   EXPECT_CODE(Read("k"), kOk);
 }
 
-// It alone has the last entry. With the later seeds the log is first repaired for an empty node.
-TEST_P(HeldReplicas, AWitnessThatComesAfterTheRepairMakesNoFork) {
-  Begin({.metas = 1, .shards = 1, .dated_epochs = true});
+// It alone has the last entry. With the later seeds the pool is first recovered for an empty node.
+TEST_P(Unproved, AWitnessThatComesAfterTheRecoveryMakesNoFork) {
+  Begin({.metas = 1, .shards = 1});
   Put("k", /*replicas=*/4), Put("other", /*replicas=*/4);
   Program& late = sim->nodes()[0];
   for (Program& node : sim->nodes()) {
@@ -223,6 +236,7 @@ TEST_P(HeldReplicas, AWitnessThatComesAfterTheRepairMakesNoFork) {
   sim->Pause(late);
   if (GetParam() <= 2) sim->Kill(sim->metas()[0]);
   sim->ReplaceLedger({});
+  Attend();
   sim->RunFor(12s);
   if (GetParam() > 2) sim->AddNode(), sim->RunFor(20s);
   for (Program& node : sim->nodes()) {
@@ -238,16 +252,16 @@ TEST_P(HeldReplicas, AWitnessThatComesAfterTheRepairMakesNoFork) {
   EXPECT_CODE(Read("k"), kMiss);
 }
 
-TEST_P(HeldReplicas, ForgettingTheAbsentAsTheyAreReleasedDropsNone) {
+TEST_P(Unproved, ForgettingTheAbsentAsTheyAreReleasedDropsNone) {
   BeginWithAHolder();
   Slow(sleeper->id(), sim->metas()[0].id(), 100ms);
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
-  for (int i = 0; i < 200 && sleeper->InDoubt(); ++i, sim->RunFor(20ms))
+  RecoverAndKeep();
+  for (int i = 0; i < 200 && !Served(other); ++i, sim->RunFor(20ms))
     EXPECT_TRUE(sim->Forget("absent").ok());
   Until([&] { return Served(other); });
 }
 
-TEST_P(HeldReplicas, ThoseThatHaveBeenRebuiltCostNoObjectItsPlaceInAQuota) {
+TEST_P(Unproved, ThoseThatHaveBeenRebuiltCostNoObjectItsPlaceInAQuota) {
   Begin({.metas = 1, .shards = 1});
   for (int i = 0; i < 8; ++i) Put(std::to_string(i));
   sleeper = Holders("0")[0];
@@ -257,6 +271,7 @@ TEST_P(HeldReplicas, ThoseThatHaveBeenRebuiltCostNoObjectItsPlaceInAQuota) {
   sim->Kill(witness);
   sim->ReplaceLedger({});
   RestartMetas();
+  RecoverAndKeep();
   sim->RunFor(30s);
   bool set = false;
   Client(0).client->SetQuotaAsync(kNamespace, 16 * kSize + kSize / 2, 30s,
@@ -264,11 +279,11 @@ TEST_P(HeldReplicas, ThoseThatHaveBeenRebuiltCostNoObjectItsPlaceInAQuota) {
   Until([&] { return set; });
   sim->Resume(*sleeper);
   sim->RunFor(15s);
-  EXPECT_TRUE(sleeper->InDoubt());
+  EXPECT_TRUE(sleeper->StaysOut());
   for (const Program& node : sim->nodes()) EXPECT_EQ(node.node ? node.node->stats().evictions : 0, 0U);
 }
 
-TEST_P(HeldReplicas, ARemoveWaitsForANodeToWitnessIt) {
+TEST_P(Unproved, ARemoveWaitsForANodeToWitnessIt) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   for (Program& node : sim->nodes()) {
@@ -282,11 +297,12 @@ TEST_P(HeldReplicas, ARemoveWaitsForANodeToWitnessIt) {
   sim->ReplaceLedger({});
   for (Program& node : sim->nodes()) sim->Resume(node);
   sim->Start(sim->metas()[0]);
+  Attend();
   ExpectNotServed(version);
 }
 
 // They return too soon for a new view, whose entry they would witness.
-TEST_P(HeldReplicas, ButOnlyUntilItsWitnessesAreBackFromABlink) {
+TEST_P(Unproved, ButOnlyUntilItsWitnessesAreBackFromABlink) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   sim->RunFor(30s);
@@ -302,12 +318,11 @@ TEST_P(HeldReplicas, ButOnlyUntilItsWitnessesAreBackFromABlink) {
   EXPECT_CODE(sim->Await(remove), kOk);
 }
 
-// The stale node was its last view's only member. The witness is enrolled only at its next heartbeat.
-TEST_P(HeldReplicas, ARepairWaitsForAWitnessThatIsRunning) {
+// The stale node was its last view's only member.
+TEST_P(Unproved, ANodeThatWasAloneInItsViewIsNotProvedWhileTheWitnessIsSilent) {
   Begin({.nodes = 2, .metas = 1, .shards = 1});
   Put("k");
   version = Latest("k").version;
-  const uint64_t pool = sim->Map().pool_id();
   Program& witness = sim->nodes()[0];
   sleeper = &sim->nodes()[1];
   sim->StopToRestart(witness);
@@ -323,33 +338,28 @@ TEST_P(HeldReplicas, ARepairWaitsForAWitnessThatIsRunning) {
   sim->Resume(*sleeper);
   sim->RunFor(3800ms);
   sim->Pause(witness);
-  Until([&] { return sim->Map().pool_id() == pool; });
-  sim->RunFor(900ms);
+  // Only the operator can know that the witness has served since, and does not confirm that none has.
+  const Result<meta::RecoveryPlan> plan = sim->Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/false);
+  ASSERT_TRUE(plan.ok());
+  EXPECT_EQ(plan->step, meta::RecoveryPlan::kNeedsOrder);
   sim->Resume(witness);
+  sim->RunFor(2s);
+  Attend();
   ExpectNotServed(version);
 }
 
-// No node that the log is repaired from knows the old epochs, and the servers that do are gone by then.
-TEST_P(HeldReplicas, ARemoveAfterAWipeHoldsThoughOnlyServersThatHaveRestartedKnewTheLostEpochs) {
+// No node that answers the roll call knows the old epochs, and the servers that do are gone by then.
+TEST_P(Unproved, ARemoveAfterAWipeHoldsThoughOnlyServersThatHaveRestartedKnewTheLostEpochs) {
   Begin({.nodes = 2, .shards = 1});
   EXPECT_FALSE(RemoveAfterAWipeIsUndone(/*servers_know_epochs=*/true));
 }
 
-// Only the date puts the remove's stamp after them.
-TEST_P(HeldReplicas, ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs) {
-  Begin({.nodes = 2, .shards = 1, .dated_epochs = true});
+TEST_P(Unproved, ARemoveAfterAWipeHoldsThoughNobodyKnewTheLostEpochs) {
+  Begin({.nodes = 2, .shards = 1});
   EXPECT_FALSE(RemoveAfterAWipeIsUndone(/*servers_know_epochs=*/false));
 }
 
-// A known issue: if the date is behind the lost epochs too, the put looks later than the remove.
-TEST_P(HeldReplicas, ButWithAWrongDateAnOperatorWhoForgetsTheWitnessesStillUndoesIt) {
-  Begin({.nodes = 2, .shards = 1});
-  EXPECT_TRUE(RemoveAfterAWipeIsUndone(/*servers_know_epochs=*/false));
-  sim.reset();
-}
-
-// A known issue. The server that knows them is back before the remove, but the log has its epoch by then.
-TEST_P(HeldReplicas, ItIsAlsoUndoneIfTheOnlyServerThatKnewTheLostEpochsWasPausedThroughTheRepair) {
+TEST_P(Unproved, OrThoughTheOnlyServerThatKnewThemWasPaused) {
   Begin({.nodes = 2, .shards = 1});
   for (int i = 0; i < 6; ++i) RestartMetas(), sim->RunFor(8s);
   Put("k");
@@ -363,38 +373,21 @@ TEST_P(HeldReplicas, ItIsAlsoUndoneIfTheOnlyServerThatKnewTheLostEpochsWasPaused
   Restart(sim->metas()[0]), sim->RunFor(1s);
   sim->Start(emptied), sim->RunFor(20s);
   sim->Resume(sim->metas()[1]), sim->RunFor(8s);
+  Recover();
   EXPECT_CODE(Remove("k"), kOk);
   Heal(), sim->RunFor(20s);
-  EXPECT_FALSE(away.Holds(version));
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
+  EXPECT_TRUE(StaysOutWith(away, version));
+  RecoverAndKeep();
   sim->RunFor(20s);
-  EXPECT_TRUE(away.Holds(version));
-  sim.reset();
-}
-
-// A server of 217af9ec copies a view's unknown fields into marks, and then refuses the nodes that have those.
-TEST_P(HeldReplicas, ARepairedLogStoresNoAddressesInItsViews) {
-  Begin({.metas = 1, .spare_metas = 1, .shards = 1});
-  sim->Start(sim->metas()[1]);
-  Put("k");
-  sim->RunFor(10s);
-  for (Program& meta : sim->metas()) sim->Kill(meta);
-  sim->ReplaceLedger({});
-  sim->Start(sim->metas()[0]);
-  Until([&] {
-    return sim->ledger().contents().cells.contains(HeadCell("k")) && Head("k").addresses_of_views_size() > 0;
-  });
-  const wire::LogHead head = Head("k");
-  for (const wire::View& view : head.views()) EXPECT_EQ(view.addresses_size(), 0);
+  EXPECT_FALSE(away.Holds(version));
 }
 
 // With the later seeds no server sees it happen, but the copy is in another etcd cluster.
-TEST_P(HeldReplicas, ARestoreThatIsNoticedUndoesNoRemoveWhoseWitnessesHaveRestarted) {
+TEST_P(Unproved, ARestoreThatIsNoticedUndoesNoRemoveWhoseWitnessesHaveRestarted) {
   Begin({.metas = 1, .shards = 1});
-  sim->ledger().id = 1;
   PutOnASleeper();
   const LedgerService::Contents backup = sim->ledger().contents();
-  if (GetParam() == 2) sim->ReplaceLedger({}), sim->RunFor(20s);
+  if (GetParam() == 2) sim->ReplaceLedger({}), Recover(), sim->RunFor(20s);
   ASSERT_TRUE(Remove("k").ok());
   sim->ledger().Close();
   sim->RunFor(3s);
@@ -402,7 +395,7 @@ TEST_P(HeldReplicas, ARestoreThatIsNoticedUndoesNoRemoveWhoseWitnessesHaveRestar
     if (&node != sleeper) Restart(node);
   }
   sim->ReplaceLedger(backup);
-  if (GetParam() > 2) RestartMetas(), sim->ledger().id = 2;
+  if (GetParam() > 2) RestartMetas(), ++sim->ledger().id;
   sim->ledger().Reopen();
   sim->Resume(*sleeper);
   ExpectNotServed(version);
@@ -410,7 +403,7 @@ TEST_P(HeldReplicas, ARestoreThatIsNoticedUndoesNoRemoveWhoseWitnessesHaveRestar
 }
 
 // The lost history's epoch has a number that the restored log has long passed.
-TEST_P(HeldReplicas, AForkIsNoticedAfterManyTakeovers) {
+TEST_P(Unproved, AForkIsNoticedAfterManyTakeovers) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
@@ -419,24 +412,24 @@ TEST_P(HeldReplicas, AForkIsNoticedAfterManyTakeovers) {
   LoseAllButTheSleeper(backup);
   ASSERT_TRUE(Remove("k").ok());
   TakeOver(30);
-  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), sim->RunFor(20s);
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), Recover(), sim->RunFor(20s);
   sim->Resume(*sleeper);
   ExpectHeld(version);
   ExpectStillRemoved();
 }
 
 // The later seeds have more than the log remembers.
-TEST_P(HeldReplicas, WithASoundLedgerNoNumberOfTakeoversHoldsAnything) {
+TEST_P(Unproved, WithASoundLedgerNoNumberOfTakeoversKeepsAnythingOut) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   TakeOver(GetParam() > 2 ? 280 : 30);
   sim->Resume(*sleeper);
   Until([&] { return Served(version); });
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0U);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
 }
 
-// A known issue. To the pool this looks like the story before it.
-TEST_P(HeldReplicas, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
+// A ledger that goes back in place, while every witness is gone, cannot always be seen. To the pool this looks like the story before it.
+TEST_P(Unproved, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
@@ -450,8 +443,8 @@ TEST_P(HeldReplicas, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
   sim.reset();
 }
 
-// A known issue. The others' marks agree, just as if nothing had happened while they were away.
-TEST_P(HeldReplicas, AWipeStillUndoesARemoveThatOnlyANewcomerWitnessed) {
+// The others' marks agree, just as if nothing had happened while they were away. Only the operator knows.
+TEST_P(Unproved, AFullRollProvesNothingWithoutTheOperatorsWord) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   for (Program& node : sim->nodes()) {
@@ -464,29 +457,23 @@ TEST_P(HeldReplicas, AWipeStillUndoesARemoveThatOnlyANewcomerWitnessed) {
   sim->ReplaceLedger({});
   for (Program& node : sim->nodes()) sim->Resume(node);
   sim->Start(sim->metas()[0]);
-  EXPECT_TRUE(sim->RunUntil([&] { return Served(version); }));
-  sim.reset();
+  const Result<meta::RecoveryPlan> plan = sim->Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/false);
+  ASSERT_TRUE(plan.ok());
+  EXPECT_EQ(plan->unproved.size(), 4U);
+  ExpectHeld(version);
+  sim->Start(newcomer);  // Its new run has no marks, so the roll is not full whatever the operator says.
+  sim->RunFor(2s);
+  EXPECT_EQ(ExpectAnOrderIsNeeded().unproved.size(), 4U);
+  ExpectStillRemoved();
 }
 
-TEST_P(HeldReplicas, KeptMemoryWithAHoldHasAFormatThatOlderReleasesRefuse) {
-  BeginWithAHolder();
-  for (Program* node : {sleeper, &NodeOtherThan(*sleeper)}) {
-    char format = 0;
-    sim->StopToRestart(*node, [&](node::KeptMemory& memory) {
-      EXPECT_EQ(pread(memory.front().number(), &format, 1, 8), 1);
-    });
-    Until([&] { return node->paused(); });
-    EXPECT_EQ(format, node == sleeper ? 2 : 1);
-  }
-}
-
-TEST_P(HeldReplicas, ADrainOfAHolderSaysWhatIsInItsWay) {
+TEST_P(Unproved, ADrainOfAHolderSaysWhatIsInItsWay) {
   BeginWithAHolder();
   const Status refused = Drain();
   EXPECT_EQ(refused.code(), Code::kUnavailable);
-  EXPECT_NE(refused.message().find("rangewell forget witnesses"), std::string::npos);
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
-  Until([&] { return !sleeper->InDoubt(); });
+  EXPECT_NE(refused.message().find("rangewell recover"), std::string::npos);
+  RecoverAndKeep();
+  Until([&] { return Served(other); });
   EXPECT_CODE(Remove("k"), kOk);  // They have a replica for every node, so they could not be moved.
   EXPECT_CODE(Remove("other"), kOk);
   EXPECT_TRUE(Drain().ok());

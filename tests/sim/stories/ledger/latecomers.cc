@@ -1,4 +1,4 @@
-// What a repair of the log costs a node that was away.
+// What a recovery costs a node that was away.
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -9,14 +9,14 @@ TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndAWipe
   RestartMetas();
   sim->RunFor(10s);
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(15s);
   ASSERT_TRUE(Put("other").yes);
 
-  const uint64_t repairs = Total(&meta::Stats::log_repairs);
   sim->Resume(sleeper);
   sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), repairs);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
 }
 
 TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndARestore) {
@@ -29,14 +29,14 @@ TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndARest
   RestartMetas();
   sim->RunFor(10s);
   sim->ReplaceLedger(backup);
+  Recover();
   sim->RunFor(20s);
   ASSERT_TRUE(Put("other").yes);
 
-  const uint64_t repairs = Total(&meta::Stats::log_repairs);
   sim->Resume(sleeper);
   sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), repairs);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
 }
 
 TEST_P(Story, AShardThatANodeHadToDropIsRebuilt) {
@@ -46,13 +46,12 @@ TEST_P(Story, AShardThatANodeHadToDropIsRebuilt) {
   Program& sleeper = sim->nodes()[0];
   MakeAbsent(sleeper);
   ASSERT_TRUE(Remove("removed").yes);
-  RestartMetas();  // So that each of these logs a tombstone. They are more than a witness keeps.
-  for (int i = 0; i < 64; ++i) EXPECT_CODE(Remove(std::to_string(i)), kOk);
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(15s);
 
-  ExcuseDrop(sleeper, "k");
   sim->Resume(sleeper);
+  RecoverAndDrop();
   Until([&] { return Holders("k").size() == 1; });
   if (GetParam() % 2 == 0) RestartMetas();
   sim->RunFor(20s);
