@@ -55,6 +55,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
 | [quotas-and-disks.md](quotas-and-disks.md) | Moving a replica must not make a quota evict |
+| [puts-wait-for-saves.md](puts-wait-for-saves.md) | A put takes only what is saved, unless the drives stay behind |
 | [room-for-copies.md](room-for-copies.md) | Only a put may overwrite what is on a drive |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |

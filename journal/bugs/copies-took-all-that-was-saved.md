@@ -47,7 +47,7 @@ The tester proposed to let copies take what is saved beyond the eighth, whatever
 
 ## Still open
 
-A put of over about a tenth of memory can still evict beside copies if none as large came lately, as `ButALargePutAfterAPauseStillEvictsBesideCopies` shows. By reading, so can a burst of over a 20th just after promotions.
+Large puts, and bursts after promotions, still evicted after all that. [Puts now wait for saves](../puts-wait-for-saves.md), and the largest recent put is no longer remembered.
 
 By reading, the copies' lead still stays unused if the drives' room ends all at once, as when their budget for writes is spent.
 

@@ -33,5 +33,5 @@ The machine was busy, and some runs shared their cores.
 ## What is left
 
 - On FUSE the kernel holds a file's writes during its flush: one took 0.9 s beside a flush of 1 s. A segment that a label fell in still costs one more flush than before the fix for torn summaries, when that run evicted nothing.
-  That is the likely cause of the third row. Sharing the flush with a label's was not tried.
+  That is the likely cause of the third row. Sharing the flush with a label's was not tried. [Puts now wait for saves](../puts-wait-for-saves.md), so it costs time and no object.
 - A drive whose flushes hang, but which takes writes, counts as failing only once saves have paused for 2 s. That was already so for a label's flush.

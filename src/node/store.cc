@@ -88,11 +88,11 @@ bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, A
   Awaited& wait = awaited != nullptr ? *awaited : nothing;
   if (const Arrival arrival{version, cause};
       !MakeRoom(arrival, object.name_space(), page_count, pages, wait)) {
-    if (wait.keepers) return false;
+    if (wait.keepers || wait.saves) return false;
     const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
     Preempt(arrival, pages_to_come);
     if (InTheWay in_the_way; !MakeRoom(arrival, object.name_space(), page_count, pages, wait, &in_the_way)) {
-      if (wait.keepers) return false;
+      if (wait.keepers || wait.saves) return false;
       EvictInUse(arrival, pages_to_come);
       ClearTheWay(in_the_way, wait);
       return false;

@@ -154,8 +154,10 @@ class Store {
 
   // What a write that got no room may wait for.
   struct Awaited {
-    bool may_await_keepers = false;  // Otherwise it evicts in place of the spares that are on offer.
+    bool may_await_keepers = false;         // Otherwise it evicts in place of the spares that are on offer.
+    Time may_await_saves_until = kLongAgo;  // Otherwise it evicts what has yet to be saved.
     bool keepers = false;
+    bool saves = false;
     std::vector<std::weak_ptr<StoredObject>> objects = {};  // There should be room once all have gone.
   };
   // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
@@ -381,7 +383,7 @@ class Store {
                 Awaited& awaited, InTheWay* in_the_way = nullptr);
   bool MakeAllowance(const Arrival& arrival, Awaited& awaited);
   bool WillHaveRoomFor(size_t page_count) const;
-  bool GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer = true);
+  bool GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer = true);
   bool OfferOldSparesUntil(const Arrival& arrival, absl::FunctionRef<bool()> enough);
   void SettleLoans();
   // store_preemption.cc,

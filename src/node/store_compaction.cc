@@ -20,6 +20,7 @@ bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_spac
     if (awaited.keepers) return false;
     const bool thawing = arena_->frozen_slabs() > 0;
     if (arena_->Allocate(name_space, page_count, pages)) return true;
+    if (awaited.saves) return false;
     if (thawing && arena_->free_pages() >= page_count) {  // The room is there, and will soon be writable.
       awaited.keepers = awaited.may_await_keepers;
       return false;
@@ -28,7 +29,7 @@ bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_spac
     std::optional<InTheWay> reads = FindReadsInTheWay(name_space);
     if (!reads) {
       if (relays_.Shed()) continue;
-      if (!await_keepers && GiveUpOne(arrival, Lacking::kPages, awaited.may_await_keepers)) continue;
+      if (!await_keepers && GiveUpOne(arrival, Lacking::kPages, awaited, awaited.may_await_keepers)) continue;
       awaited.keepers = await_keepers;
       // It can take a slab's worth of free pages to empty one. Spare by spare, that would be as many trips.
       const size_t wanted = page_count + arena_->pages_blocked_by_one();

@@ -9,13 +9,15 @@ using storage::DiskPin;
 using storage::DiskTier;
 using enum DiskTier::Saving;
 
-// This share of memory is saved ahead of need. A burst of puts loses objects only once it has outrun the
-// drives by that much.
+// This share of memory is saved ahead of need. A put waits only once a burst has outrun the drives by that
+// much.
 constexpr size_t kOutgoingOneIn = 8;
-// Copies leave all of that to puts, or as much as the largest recent put, up to this share.
-constexpr size_t kMostKeptForPutsOneIn = 4;
-constexpr Duration kPutIsRecentFor = 10s;
-// Of memory's allowance, they leave this share.
+// Drives that have kept puts waiting for this long in all, and have not caught up meanwhile, are too slow.
+constexpr Duration kMostWaitedForSaves = 2s;
+constexpr Duration kLongestPauseInAWait = 50ms;
+// They have caught up when no more than this share of what is outgoing is still on its way to them.
+constexpr size_t kCaughtUpAtOneIn = 4;
+// Copies leave this share of memory's allowance to puts.
 constexpr size_t kKeptForPutsOneIn = 16;
 // Looking for something that a drive will take, copies make no more than this share outgoing in vain.
 constexpr size_t kMaxDeclinedOneIn = 4;
@@ -30,7 +32,7 @@ constexpr double kPromoteFromReads = 2.5;
 bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier::Saving saving) {
   for (size_t steps = 0;; ++steps) {
     std::lock_guard lock(store_.mutex_);
-    if (saving == kForPut && steps == 0) NotePut(arrival.version);
+    if (saving == kForPut && steps == 0 && HasCaughtUp()) waited_for_saves_ = {};
     const auto [replica, unfinished] = ChooseToSave(arrival, page_count, saving);
     // A repair runs on the thread that sends heartbeats.
     if ((replica == nullptr && !unfinished) || (saving == kForCopy && steps >= kReplicasPerLock)) {
@@ -51,7 +53,7 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
       tier_.outgoing() - (saving == kForPut ? tier_.awaiting_room() + tier_.held_up() : tier_.declined());
   const size_t ahead = PagesAhead();
   // Copies take nothing once the drives are full, so their own lead must have run out by then.
-  const size_t lead = saving == kForCopy ? std::min(ahead / 2 + PagesOfLargePut(), FreePagesOnDrives()) : 0;
+  const size_t lead = saving == kForCopy ? std::min(ahead / 2, FreePagesOnDrives()) : 0;
   const size_t wanted = 2 * page_count + ahead + lead;
   const bool lacks_pages =
       store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < wanted;
@@ -100,17 +102,25 @@ void Store::Disk::SaveIfThereIsRoom(Replica& replica) {
   tier_.Admit(replica, kForCopy);
 }
 
-void Store::Disk::NotePut(const Version& version) {
-  const Replica* replica = store_.index_.Find(version);
-  const size_t pages = std::min(store_.arena_->PagesFor(replica != nullptr ? replica->size : 0),
-                                store_.arena_->page_count() / kMostKeptForPutsOneIn);
-  if (pages < PagesOfLargePut()) return;
-  large_put_pages_ = pages;
-  large_put_at_ = Now();
+bool Store::Disk::HasCaughtUp() const {
+  return (tier_.unsaved() - tier_.awaiting_room()).pages <= tier_.outgoing().pages / kCaughtUpAtOneIn;
 }
 
-size_t Store::Disk::PagesOfLargePut() const {
-  return Now() < large_put_at_ + kPutIsRecentFor ? large_put_pages_ : 0;
+bool Store::Disk::AwaitSave(Replica& victim) {
+  const auto works = [](const DiskLog* log) { return !log->resting() && !log->failing(); };
+  if (tier_.Open(victim) || tier_.IsDeclined(victim) || waited_for_saves_ >= kMostWaitedForSaves ||
+      std::ranges::none_of(tier_.logs(), works))
+    return false;
+  const Time now = Now();
+  if (now < last_wait_ + kLongestPauseInAWait) waited_for_saves_ += now - last_wait_;
+  last_wait_ = now;
+  if (victim.outgoing) {
+    tier_.StopAwaitingRoom();
+  } else {
+    store_.LeavePolicy(victim);
+    tier_.Admit(victim, kForPut);
+  }
+  return true;
 }
 
 // On small drives, more would be overwritten before it had left memory.
@@ -119,9 +129,10 @@ size_t Store::Disk::PagesAhead() const {
                             tier_.capacity() / 2 / store_.arena_->page_size());
 }
 
-// Saved ones. What is ahead counts the relays' reserve, which stays free.
+// Saved ones. Otherwise a drain could keep puts waiting until they evicted. What is ahead counts the relays'
+// reserve, which stays free.
 size_t Store::Disk::PagesKeptForPuts() const {
-  return std::max(PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve()), PagesOfLargePut());
+  return PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve());
 }
 
 size_t Store::Disk::FreePagesOnDrives() const {

@@ -65,7 +65,11 @@ class Store::Disk final : private storage::DiskLog::Owner {
   Pin Demote(Replica& replica);
   // Whether a sound drive has it, and would keep it for as long as it deserves.
   bool CanLeaveMemory(const Replica& replica);
-  // The first outgoing one that can, or null.
+  // Whether a put should wait for this replica to be saved, in place of evicting it. It is then on its way to
+  // a drive. Not if the drives have declined it, do not work, or stay behind. See
+  // journal/puts-wait-for-saves.md.
+  bool AwaitSave(Replica& victim);
+  // The first outgoing one that can leave memory, or null.
   Replica* NextSaved();
   // An idle one of a namespace that can, though a use has kept it in memory or brought it back. It may be
   // null.
@@ -100,8 +104,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void AddCopy(storage::DiskLog& log, storage::Listing& listing);
   Stamp StampOn(const storage::DiskLog& log, const Replica& replica) const;
   void DisownCopy(Replica& replica);
-  void NotePut(const Version& version);
-  size_t PagesOfLargePut() const;
+  bool HasCaughtUp() const;
   size_t PagesAhead() const;
   size_t PagesKeptForPuts() const;
   size_t FreePagesOnDrives() const;
@@ -123,8 +126,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::optional<std::vector<Recovered>> recovered_;  // Until the recovery ends.
   bool promoting_ = false;                           // One at a time.
   std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
-  size_t large_put_pages_ = 0;                       // These two are guarded by the store's lock.
-  Time large_put_at_ = kLongAgo;
+  Duration waited_for_saves_{};                      // By puts, since the drives last caught up.
+  Time last_wait_ = kLongAgo;                        // These two are guarded by the store's lock.
   std::vector<storage::KeptLabel> kept_labels_;
   std::set<Version> evicted_at_start_;
   std::map<uint64_t, Kept> kept_;

@@ -1,5 +1,6 @@
-// How a Store makes room. A put takes it from relays, spares and at last any replica. A repair takes only
-// free memory, and that of old spares and of replicas that a drive has.
+// How a Store makes room. A put takes it from relays, spares and at last any replica, but waits for a drive
+// to save that first. A repair takes only free memory, and that of old spares and of replicas that a drive
+// has.
 #include "node/store_disk.h"
 #include "storage/eviction/fair_share.h"
 
@@ -28,7 +29,7 @@ bool Store::CouldFit(size_t page_count) const {
 bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count, PageRuns& pages,
                      Awaited& awaited, InTheWay* in_the_way) {
   std::lock_guard making_room(room_mutex_);
-  awaited.keepers = false;
+  awaited.keepers = awaited.saves = false;
   if (!CouldFit(page_count)) return false;
   // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
   // reserve.
@@ -45,7 +46,7 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
       awaited.keepers = awaited.may_await_keepers;
       if (awaited.keepers) return false;
     }
-    if (!GiveUpOne(arrival, Lacking::kPages)) break;
+    if (!GiveUpOne(arrival, Lacking::kPages, awaited)) break;
   }
   return AllocateOrCompact(arrival, name_space, page_count, pages, awaited, in_the_way);
 }
@@ -68,7 +69,7 @@ bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
   std::unique_lock lock(mutex_);
   const auto give_up_one = [&](bool may_offer) {
     lock.unlock();
-    const bool given_up = GiveUpOne(arrival, Lacking::kAllowance, may_offer);
+    const bool given_up = GiveUpOne(arrival, Lacking::kAllowance, awaited, may_offer);
     lock.lock();
     return given_up;
   };
@@ -93,21 +94,21 @@ storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark
   return storage::ChooseFairly(*policy_, namespaces_, memory_, index_.Find(arrival.version), search);
 }
 
-// Offers a spare, or else evicts, or at least gets nearer to one of them.
-bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
+// Offers a spare, or else evicts, or at least gets nearer to one of them. False also if a save is awaited.
+bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer) {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const auto must_stay = std::bind_front(&Store::MustStay, this);
-  const auto take_outgoing = [&](Among among) {
-    Replica* replica = disk_ ? disk_->tier().NextToLeave(among, must_stay) : nullptr;
-    if (replica != nullptr) victim = Evict(*replica, arrival);
-    return replica != nullptr;
+  const auto take = [&](Replica* replica) {
+    if (replica == nullptr) return false;
+    awaited.saves = disk_ && hooks_.now() < awaited.may_await_saves_until && disk_->AwaitSave(*replica);
+    if (!awaited.saves) victim = Evict(*replica, arrival);
+    return true;
   };
-  if (arrival.cause == Arrival::kRepair) {
-    Replica* saved = disk_ ? disk_->NextSaved() : nullptr;
-    if (saved != nullptr) victim = Evict(*saved, arrival);
-    return saved != nullptr;
-  }
+  const auto take_outgoing = [&](Among among) {
+    return disk_ && take(disk_->tier().NextToLeave(among, must_stay));
+  };
+  if (arrival.cause == Arrival::kRepair) return disk_ && take(disk_->NextSaved());
   // Reads may have taken back all that was saved ahead. Their copies still serve until more has been.
   const auto take_recalled = [&](uint64_t mark) {
     Replica* replica = disk_->OldestBackInMemory(mark);
@@ -122,18 +123,16 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
                              take_recalled) ||
          take_outgoing(Among::kAllButSaving)))
       return true;
-    if (Replica* outgoing = mark && disk_ ? disk_->tier().OldestOutgoing(*mark, must_stay) : nullptr) {
-      victim = Evict(*outgoing, arrival);
-      return true;
-    }
+    if (mark && disk_ && take(disk_->tier().OldestOutgoing(*mark, must_stay))) return true;
     const auto [replica, unfinished] = ChooseVictim(mark, arrival);
     if (replica == nullptr) return unfinished;
-    if (!may_offer || !spares_.Offer(*replica, arrival)) victim = Evict(*replica, arrival);
-    return true;
+    return (may_offer && spares_.Offer(*replica, arrival)) || take(replica);
   };
-  if (lacking == Lacking::kPages) return give_up(std::nullopt) || take_outgoing(Among::kSaving);
-  return std::ranges::any_of(allowance_.FurthestOverFirst(), give_up) ||
-         take_outgoing(Among::kAllButSaving) || take_outgoing(Among::kSaving);
+  const bool found = lacking == Lacking::kPages
+                         ? give_up(std::nullopt)
+                         : std::ranges::any_of(allowance_.FurthestOverFirst(), give_up) ||
+                               take_outgoing(Among::kAllButSaving);
+  return (found || take_outgoing(Among::kSaving)) && !awaited.saves;
 }
 
 Store::Step Store::OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark) {

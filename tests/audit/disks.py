@@ -13,7 +13,7 @@ SMALL = {"nodes": 3, "metas": 2, "etcds": 1, "memory": "32MiB", "full": True}
 
 
 def _fill(pool: Cluster, client: Remote, name: str, count: int, replicas: int | None = None) -> list[str]:
-    """Slowly, since no put waits for a drive. Returns the keys that stayed."""
+    """Slowly, so that the drives keep up. Returns the keys that stayed."""
     keys = [f"fill/{name}.{number}" for number in range(count)]
     for key in keys:
         client.run("put", key, 15.0, replicas)

@@ -765,16 +765,16 @@ BUGS = [
         "kPlacesLastFor = 1h;",
     ),
     Bug(
-        "disks: copies take what a large put needs",
+        "disks: a put does not wait for saves",
         "src/node/store_disk.cc",
-        "kPutIsRecentFor = 10s;",
-        "kPutIsRecentFor = 0s;",
+        "kMostWaitedForSaves = 2s;",
+        "kMostWaitedForSaves = 0s;",
     ),
     Bug(
         "disks: copies take what a burst of puts needs",
         "src/node/store_disk.cc",
-        "std::max(PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve()),",
-        "std::max(PagesAhead() / 4,",
+        "return PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve());",
+        "return PagesAhead() / 4;",
     ),
     Bug(
         "disks: two bad blocks rest a drive that can be read elsewhere",

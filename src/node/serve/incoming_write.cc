@@ -72,10 +72,10 @@ bool IncomingWrite::TakePages() {
   awaited_.may_await_keepers = waits_for_keepers_ * kWait < 2 * Shedder::kSilentAfter;
   out_of_room_ =
       !awaited_.objects.empty() || !store_.Grow(version_, *object_, bytes, Arrival::kPut, &awaited_);
-  if (out_of_room_) {
-    ++(awaited_.keepers ? waits_for_keepers_ : waits_);
-  } else {
+  if (!out_of_room_) {
     waits_ = waits_for_keepers_ = 0;
+  } else if (!awaited_.saves) {  // The store limits those waits.
+    ++(awaited_.keepers ? waits_for_keepers_ : waits_);
   }
   return !out_of_room_;
 }

@@ -12,9 +12,13 @@ namespace rangewell::node {
 
 class IncomingWrite {
  public:
-  // `object` is from Store::Begin.
-  IncomingWrite(Store& store, const Version& version, Pin object)
-      : store_(store), version_(version), object_(std::move(object)) {}
+  // `object` is from Store::Begin. The write leaves the second half of its time to its bytes and its commit,
+  // however slow the drives are.
+  IncomingWrite(Store& store, const Version& version, Pin object, Time now, Time deadline)
+      : store_(store),
+        version_(version),
+        object_(std::move(object)),
+        awaited_{.may_await_saves_until = now + (deadline - now) / 2} {}
 
   // Receives a turn's worth. kWait means: call again when the stream is readable.
   wire::Progress Receive(wire::FrameReader& reader, io::Stream& stream);
@@ -22,9 +26,11 @@ class IncomingWrite {
   bool Fill(ConstBuffer whole);
   // Whether Receive failed for lack of memory. Otherwise the stream closed.
   bool out_of_room() const { return out_of_room_; }
-  // Then, whether the room is only waiting for readers to go or keepers to answer, and Receive may soon be
-  // called again.
-  bool AwaitsRoom() const { return awaited_.keepers || (!awaited_.objects.empty() && waits_ < kMaxWaits); }
+  // Then, whether the room is only waiting for readers to go, keepers to answer or drives to save, and
+  // Receive may soon be called again.
+  bool AwaitsRoom() const {
+    return awaited_.keepers || awaited_.saves || (!awaited_.objects.empty() && waits_ < kMaxWaits);
+  }
   static constexpr Duration kWait = 1ms;
 
   uint64_t received() const { return received_; }

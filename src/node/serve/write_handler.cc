@@ -29,7 +29,7 @@ std::optional<WriteHandler::Refusal> WriteHandler::BeginReplica(const std::strin
   if (!object) return Refusal{wire::BUSY, kNoRoom};
   written_.push_back({version, object});
   worker_.WithdrawAt(deadline, version, object);
-  write_ = std::make_unique<IncomingWrite>(store, version, std::move(object));
+  write_ = std::make_unique<IncomingWrite>(store, version, std::move(object), worker_.loop().Now(), deadline);
   return std::nullopt;
 }
 
@@ -52,7 +52,9 @@ void WriteHandler::DropReplica() {
     worker_.store().Withdraw(written_.back().version, written_.back().object);
 }
 
+// A writer that heard nothing meanwhile would take the node for dead.
 void WriteHandler::AwaitRoom(void (WriteHandler::*step)()) {
+  if (worker_.loop().Now() - last_ack_ >= kAckInterval) Acknowledge();
   if (!wait_for_room_) wait_for_room_ = worker_.loop().NewTimer();
   wait_for_room_->Set(worker_.loop().Now() + IncomingWrite::kWait,
                       session_.InTurn([this, step] { (this->*step)(); }));
@@ -65,7 +67,7 @@ void WriteHandler::Start(wire::SmallWrites& writes) {
     return Refuse(wire::BUSY, "too many large requests with this token are under way");
   session_.CancelDeadline();
   session_.reader().FreeBufferOver(kMaxSmallObjectBytes);
-  began_ = worker_.loop().Now();
+  last_ack_ = began_ = worker_.loop().Now();
   batch_ = std::make_unique<Batch>(Batch{std::move(writes)});
   ContinueBatch();
 }
@@ -140,13 +142,7 @@ void WriteHandler::Receive() {
     if (!write_->AwaitsRoom()) return Refuse(wire::BUSY, kNoRoom);
   }
   if (progress == wire::Progress::kDone) return session_.AwaitMessage();
-  // A writer that reads no acknowledgements gets no more of them.
-  if (write_->received() / step_ != before / step_ && session_.writer().queued() < 4 * kKiB &&
-      now - last_ack_ >= ack_interval_) {
-    last_ack_ = now;
-    AddAck(write_->received());
-    session_.SendWhileReading();
-  }
+  if (write_->received() / step_ != before / step_ && now - last_ack_ >= ack_interval_) Acknowledge();
   if (write_->out_of_room()) return AwaitRoom(&WriteHandler::Receive);
   stream.WhenReadable(session_.InTurn([this] { Receive(); }));
 }
@@ -156,6 +152,14 @@ size_t WriteHandler::BytesToNextStep() const {
   if (step_ <= kLargestPacket) return 1;  // Asking for more would spare no waking.
   const uint64_t received = write_->received();
   return std::min(step_ - received % step_, write_->object().size() - received);
+}
+
+// A writer that reads no acknowledgements gets no more of them.
+void WriteHandler::Acknowledge() {
+  if (session_.writer().queued() >= 4 * kKiB) return;
+  last_ack_ = worker_.loop().Now();
+  AddAck(write_->received());
+  session_.SendWhileReading();
 }
 
 void WriteHandler::AddAck(uint64_t bytes) {

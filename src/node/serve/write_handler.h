@@ -57,6 +57,7 @@ class WriteHandler final : public RequestHandler {
 
   void Receive();
   size_t BytesToNextStep() const;
+  void Acknowledge();
   void AddAck(uint64_t bytes);
   void Seal(wire::Seal& seal);
   void Refuse(wire::Answer answer, std::string reason);

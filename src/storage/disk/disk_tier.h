@@ -2,7 +2,7 @@
 //
 // The replicas that memory would evict next are taken from its policy ahead of need, and are then *outgoing*:
 // still in memory and readable, while they wait for a drive, are being saved, or have been saved or declined.
-// So a put finds memory that it can have at once, and never waits for a drive.
+// So a put usually finds memory that it can have at once.
 //
 // Only a save for a put may cost another object. One for a copy *awaits room*: a drive that can take it
 // without overwriting anything, and heap for its record. See journal/room-for-copies.md.
@@ -60,6 +60,9 @@ class DiskTier {
   // A save begins with the replica that has waited longest, and ends with Saved or EraseCopy.
   Replica* NextFor(const DiskLog& log);
   void Decline(Replica& replica);
+  bool IsDeclined(const Replica& replica) const {
+    return replica.outgoing && entries_.at(replica.version).queue == &declined_;
+  }
   DiskLog::Job BeginSaving(Replica& replica, const StoredObject& object, DiskLog& log);
   Replica* Find(const DiskCopy& copy) const;  // Null if that is no longer its replica's copy.
   void Saved(Replica& replica);

@@ -33,13 +33,28 @@ class RoomTest : public testing::Test {
     }
   }
 
+  // The drives get on only while a put waits for them.
+  void WaitAMoment() {
+    now_ += 1ms, waited_ += 1ms;
+    if (now_ < next_step_) return;
+    next_step_ = now_ + each_step_;
+    for (const auto& drive : drives_) {
+      if (!drive->pending.empty()) drive->RunOne(0);
+    }
+  }
+
   void Write(Arrival::Cause cause, std::optional<Age> copy = {}) {
     const uint64_t number = written_++;
     const Version version = VersionFor(number);
     const Pin object = store_->Begin(KeyFor(number), version, size_, cause);
-    Store::Awaited awaited{.may_await_keepers = cause == Arrival::kPut};
-    RW_CHECK(object && (store_->Grow(version, *object, size_, cause, &awaited) ||
-                        (awaited.keepers && store_->Grow(version, *object, size_, cause))));
+    RW_CHECK(object != nullptr);
+    Store::Awaited awaited{.may_await_keepers = cause == Arrival::kPut,
+                           .may_await_saves_until = now_ + patience_};
+    while (!store_->Grow(version, *object, size_, cause, &awaited)) {
+      RW_CHECK(awaited.keepers || awaited.saves);
+      awaited.may_await_keepers = false;
+      if (awaited.saves) WaitAMoment();
+    }
     object->ForEachBuffer(0, size_, [](Buffer room) { std::ranges::fill(room, std::byte{1}); });
     std::vector<uint32_t> checksums(object->parts().count());
     for (size_t part = 0; part < checksums.size(); ++part) checksums[part] = object->Mark(part);
@@ -110,6 +125,10 @@ class RoomTest : public testing::Test {
   uint64_t evictions() const { return store_->stats().evictions; }
 
   Time now_;
+  Duration patience_{};  // Each put's, for saves.
+  Duration waited_{};
+  Duration each_step_{};  // Of a drive, meanwhile.
+  Time next_step_;
   std::string name_space_ = "space";
   uint64_t size_ = kSize;
   std::string attributes_;
@@ -219,21 +238,86 @@ TEST_F(RoomTest, ABurstOfATwelfthOfMemoryEvictsNothingWithOrWithoutThem) {
   }
 }
 
-TEST_F(RoomTest, AndForOneAsLargeAsARecentOneWithoutStopping) {
-  for (const uint64_t size : {768 * kKiB, 1536 * kKiB, 3 * kMiB}) {
-    store_.reset(), drives_.clear(), written_ = 0;
-    Start(16 * kMiB, {64 * kMiB});
-    size_ = size;
-    Put(static_cast<int>(20 * kMiB / size));
-    size_ = kSize;
-    Put(1);
-    while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
-    size_ = size;
-    Write(Arrival::kPut);
-    RunDrives();
-    EXPECT_EQ(evictions(), 0U) << size;
-    EXPECT_GE(Copy() * size, 2 * store_->capacity()) << size;
-    EXPECT_EQ(evictions(), 0U) << size;
+TEST_F(RoomTest, ALargePutWaitsForSavesWithOrWithoutCopiesWhichThenGoOn) {
+  patience_ = 5s;
+  for (const bool copies : {false, true}) {
+    for (const uint64_t size : {768 * kKiB, 1536 * kKiB, 3 * kMiB, 12 * kMiB}) {
+      store_.reset(), drives_.clear(), written_ = 0, size_ = kSize;
+      Start(16 * kMiB, {96 * kMiB});
+      Put(200);
+      while (copies && store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
+      size_ = size;
+      Put(1);
+      EXPECT_EQ(evictions(), 0U) << size;
+      size_ = std::min(size, 3 * kMiB);
+      EXPECT_GE(Copy() * size_, 2 * store_->capacity()) << size;
+      EXPECT_EQ(evictions(), 0U) << size;
+    }
+  }
+}
+
+TEST_F(RoomTest, SoDoesABurstAfterPromotionsHaveTakenWhatWasSaved) {
+  patience_ = 5s;
+  Start(16 * kMiB, {32 * kMiB});
+  Put(600);
+  for (uint64_t number = 300; number < 340; ++number) Read(number, 4);
+  ASSERT_GT(store_->stats().promotions, 5U);
+  for (int i = 0; i < 40; ++i) Write(Arrival::kPut);
+  EXPECT_EQ(evictions(), store_->stats().disk_evictions);
+}
+
+TEST_F(RoomTest, AndAPutThatFindsAllThatIsSavedBeingSent) {
+  patience_ = 5s;
+  Start(16 * kMiB, {64 * kMiB});
+  Put(200);
+  std::vector<Pin> being_sent;
+  for (const Holding& holding : store_->List()) {
+    if (store_->disk()->LogOf(holding.version) != nullptr)
+      being_sent.push_back(store_->Peek(holding.version));
+  }
+  Put(20);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, AndOneThatLacksAllowance) {
+  patience_ = 5s;
+  size_ = 256 * kKiB;
+  attributes_.resize(31 * kKiB);
+  Start(512 * kMiB, {96 * kMiB});
+  while (store_->stats().demotions < 20 && evictions() == 0) Write(Arrival::kPut);
+  EXPECT_EQ(evictions(), 0U);
+}
+
+TEST_F(RoomTest, PutsStopWaitingForADriveThatStaysBehindUntilItHasCaughtUp) {
+  patience_ = 5s, each_step_ = 100ms;
+  Start(16 * kMiB, {256 * kMiB});
+  Put(200);
+  for (int round = 0; round < 3; ++round, waited_ = {}, RunDrives()) {
+    const uint64_t before = evictions();
+    while (evictions() == before) Write(Arrival::kPut);
+    EXPECT_GE(waited_, 2s);
+    for (int i = 0; i < 200; ++i) Write(Arrival::kPut), now_ += 1s;
+    EXPECT_LT(waited_, 2100ms);
+  }
+}
+
+TEST_F(RoomTest, NoPutWaitsPastItsOwnLimit) {
+  patience_ = 30ms, each_step_ = 1h;
+  Start(16 * kMiB, {64 * kMiB});
+  Put(200);
+  while (evictions() == 0) Write(Arrival::kPut);
+  EXPECT_EQ(waited_, patience_);
+}
+
+TEST_F(RoomTest, NorForADriveThatHasFailedOrForWhatNoDriveTakes) {
+  for (const bool failed : {false, true}) {
+    store_.reset(), drives_.clear(), written_ = 0, patience_ = {};
+    size_ = failed ? kSize : 3000;
+    Start(4 * kMiB, {64 * kMiB});
+    if (failed) FailDrive();
+    patience_ = 5s;
+    while (evictions() < 100) Put(1);
+    EXPECT_EQ(waited_, 0s) << failed;
   }
 }
 
@@ -256,19 +340,6 @@ TEST_F(RoomTest, CopiesUseWhatWasSavedForThemBeforeTheDriveIsFull) {
     EXPECT_GT(store_->stats().disk_bytes, 40 * kMiB) << large_put;
     EXPECT_EQ(evictions(), 0U) << large_put;
   }
-}
-
-// A known issue.
-TEST_F(RoomTest, ButALargePutAfterAPauseStillEvictsBesideCopies) {
-  Start(16 * kMiB, {64 * kMiB});
-  size_ = 3 * kMiB;
-  Put(7);
-  now_ += 1min;
-  size_ = kSize;
-  while (store_->room().free >= size_) Write(Arrival::kRepair);
-  size_ = 3 * kMiB;
-  Write(Arrival::kPut);
-  EXPECT_GT(evictions(), 0U);
 }
 
 TEST_F(RoomTest, APutAfterEverythingWasReadTakesWhatADriveHasAlready) {
