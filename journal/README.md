@@ -81,6 +81,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [empty-ledgers.md](empty-ledgers.md) | A pool that nobody ordered destroys nothing |
 | [stand-ins.md](stand-ins.md) | Going back to a ledger for which another pool stood in |
 | [doubt.md](doubt.md) | Holding replicas that no log can vouch for: the model's rules, and what the product has of them |
+| [recovery-model.md](recovery-model.md) | Halting and `recover` in the model, step by step, and seven holes that it found |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |

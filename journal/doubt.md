@@ -1,6 +1,6 @@
 # In doubt, neither serve nor destroy
 
-These rules are in the model, in `tests/model/doubt.inc`. [The product has them](#in-the-product) in a simpler form. It also has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
+These rules were in the model of `af5ea743`, in its `doubt.inc`. [Halting and `recover`](recovery-model.md) have replaced them there. [The product has them](#in-the-product) in a simpler form. It also has the small steps: [empty-ledgers.md](empty-ledgers.md), and the holding of a drive that does not answer.
 
 ```sh
 make test-model
