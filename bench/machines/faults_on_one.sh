@@ -62,6 +62,7 @@ for i in 0 1 2; do
   on $me start.sh etcd $me $servers --data-dir etcd-$i 2>etcd-$i.log &
   on $me start.sh meta $me $servers 2>meta-$i.log &
 done
+on $me start.sh init $me $servers >/dev/null
 for ((i = 0; i < hosts; i++)); do
   machine 10.9.1.$i 100
   on 10.9.1.$i unshare --uts sh -c "hostname host-$i && exec \"\$@\"" - \

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <set>
 
+#include "access/token.h"
 #include "base/ids.h"
 #include "common/clock.h"
 #include "common/must.h"
@@ -58,9 +59,10 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
   WriteKeys(name_space);
   const std::string program = RangewellProgram();
   const std::string ledger = PlanLedger();
+  const std::string pool_id = access::RandomHex(sizeof(uint64_t));
   for (Server& server : servers_) {
     if (server.target.role == Role::kEtcd) continue;
-    server.argv = {program, ToString(server.target.role), "--listen", server.listen};
+    server.argv = {program, ToString(server.target.role), "--listen", server.listen, "--pool-id", pool_id};
     const auto add = [&](const launch::Argv& more) { std::ranges::copy(more, back_inserter(server.argv)); };
     if (shape.hosts && !security_.tokens) add({"--insecure"});
     add(keys_.ServerFlags());
@@ -91,7 +93,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
   for (uint32_t i = 0; i < shape.etcds; ++i) Start(servers_[IndexOf({Role::kEtcd, i})]);
   {
     const auto visit = VisitOwnHost();
-    launch::Argv argv = {program, "init", "--just-created", "--ledger", ledger};
+    launch::Argv argv = {program, "init", "--just-created", "--pool-id", pool_id, "--ledger", ledger};
     std::ranges::copy(keys_.TlsFlags(), back_inserter(argv));
     auto init = Must(launch::Process::Start(argv, {folder_ / "init.log"}));
     while (init.Running()) SleepFor(0.01);

@@ -2,6 +2,12 @@
 
 namespace rangewell::access {
 
+uint64_t Keys::pool_id() const {
+  if (!token) return 0;
+  const Result<Claims> claims = Claims::Parse(token->claims);
+  return claims.ok() ? claims->pool_id : 0;
+}
+
 std::shared_ptr<const Keys> KeysOf(const CredentialsPtr& credentials) {
   return credentials ? credentials->keys() : std::make_shared<const Keys>();
 }

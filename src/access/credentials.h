@@ -19,6 +19,8 @@ struct Keys {
   // not everybody.
   std::optional<uid_t> only_user = {};
 
+  uint64_t pool_id() const;  // That its token names, or 0. A server's token is made from its secrets.
+
   static Keys OfServer(Secrets secrets) { return {secrets.IssueForServer(), std::move(secrets), nullptr}; }
 };
 

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/pool_address.h"
 #include "base/text.h"
 
 namespace rangewell::access {
@@ -76,6 +77,17 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
     words.erase(std::ranges::find_if(words, [](const auto& word) { return word.starts_with('#'); }),
                 words.end());
     if (words.empty()) continue;
+    if (words[0] == "pool") {
+      const Result<uint64_t> id = ParsePoolId(words.size() == 2 ? words[1] : "");
+      if (!id.ok() || (parsed.pool_id_ != 0 && parsed.pool_id_ != *id)) {
+        return Status(Code::kInvalid,
+                      fmt::format("line {} must give the 16 hexadecimal digits of one pool's id after "
+                                  "`pool`, and no other line may name another",
+                                  number));
+      }
+      parsed.pool_id_ = *id;
+      continue;
+    }
     if (words.size() > 1 || words[0].size() < kMinSecretBytes || Token::Parse(words[0]).ok()) {
       return Status(Code::kInvalid,
                     fmt::format("line {} is neither `revoke NAME` nor a secret of at least {} "
@@ -102,7 +114,7 @@ void Secrets::AddRevocationsOf(std::string_view text) {
 
 Result<Token> Secrets::Issue(std::string name, Right right, std::vector<std::string> name_spaces) const {
   const Secret& secret = secrets_.front();
-  const Claims claims{secret.id, std::move(name), right, std::move(name_spaces)};
+  const Claims claims{secret.id, std::move(name), right, std::move(name_spaces), pool_id_};
   if (Status status = claims.Check(); !status.ok()) return status;
   return Token{claims.ToString(), Mac(secret.text, claims.ToString())};
 }

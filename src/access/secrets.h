@@ -12,10 +12,13 @@ namespace rangewell::access {
 
 class Secrets {
  public:
-  // Each line is a secret or `revoke NAME...`, and a comment follows '#'. The first secret issues tokens, and
-  // those of every secret are accepted, which is what lets one be replaced. An error never quotes `text`.
+  // Each line is a secret, `pool ID` or `revoke NAME...`, and a comment follows '#'. The first secret issues
+  // tokens, and those of every secret are accepted, which is what lets one be replaced. An error never quotes
+  // `text`.
   static Result<Secrets> Parse(std::string_view text);
   static std::string NewSecret() { return RandomHex(32); }
+
+  uint64_t pool_id() const { return pool_id_; }  // 0 if no line names one.
 
   // Takes the revocations of a `text` that may be unusable in every other way.
   void AddRevocationsOf(std::string_view text);
@@ -43,6 +46,7 @@ class Secrets {
 
   std::vector<Secret> secrets_;
   std::set<std::string> revoked_;
+  uint64_t pool_id_ = 0;
 };
 
 }  // namespace rangewell::access

@@ -13,6 +13,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/pool_address.h"
 #include "base/text.h"
 #include "base/values.h"
 
@@ -81,11 +82,15 @@ Result<Claims> Claims::Parse(std::string_view text) {
   if (fields.size() < 4 || fields[0] != kFormat || !IsName(fields[1])) return NotAToken();
   const std::optional<Right> right = ParseRight(fields[3]);
   if (!right || !IsName(fields[2])) return NotAToken();
-  return Claims{fields[1], fields[2], *right, {fields.begin() + 4, fields.end()}};
+  const std::pair<std::string, std::string> ids = absl::StrSplit(fields[1], absl::MaxSplits('.', 1));
+  const Result<uint64_t> pool_id = ids.second.empty() ? uint64_t{0} : ParsePoolId(ids.second);
+  if (!pool_id.ok()) return NotAToken();
+  return Claims{ids.first, fields[2], *right, {fields.begin() + 4, fields.end()}, *pool_id};
 }
 
 std::string Claims::ToString() const {
-  std::string text = fmt::format("{}/{}/{}/{}", kFormat, secret_id, name, access::ToString(right));
+  const std::string pool = pool_id != 0 ? "." + FormatPoolId(pool_id) : "";
+  std::string text = fmt::format("{}/{}{}/{}/{}", kFormat, secret_id, pool, name, access::ToString(right));
   for (const std::string& name_space : name_spaces) text += "/" + name_space;
   return text;
 }

@@ -1,6 +1,6 @@
 // A token is its claims, which are public, and a key, which a secret of the pool makes from them:
 //
-//   rw1/SECRET_ID/NAME/RIGHT/NAMESPACE/.../KEY
+//   rw1/SECRET_ID[.POOL_ID]/NAME/RIGHT/NAMESPACE/.../KEY
 //
 // So a server that has the secret can check any token without having been told of it.
 #pragma once
@@ -32,6 +32,7 @@ struct Claims {
   std::string name;  // By which it is revoked.
   Right right = Right::kNone;
   std::vector<std::string> name_spaces;
+  uint64_t pool_id = 0;  // If the secret names its pool. A client then uses no other.
 
   static Result<Claims> Parse(std::string_view text);
   std::string ToString() const;

@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, reads, puts, lookups, renewals, req
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, domain, up, draining, memory, used, object_bytes,
                                    replicas, relay_bytes, evictions, sheds, bytes_read, bytes_written,
                                    read_rate, write_rate, incoming, stranded, restarting, kept_replicas,
-                                   kept_bytes, abandoned_replicas, disk, disk_used)
+                                   kept_bytes, abandoned_replicas, disk, disk_used, unproved)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaStatus, address, up, shards, objects, under_replicated, single_copy,
                                    repairs, lookups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamespaceStatus, name, bytes, memory_bytes, quota, replicas, hits,
@@ -21,7 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NamespaceStatus, name, bytes, memory_bytes, q
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierStatus, name, capacity, bytes, hits, evictions, wait_p50_s, wait_p99_s,
                                    eviction_age_s, writes_per_day, writes_per_day_limit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, pool_id, shards, replicas, serving, metas, nodes, awaited,
-                                   namespaces, tiers, advice)
+                                   namespaces, tiers, advice, halted)
 
 // Names come from other processes and need not be UTF-8.
 inline std::string JsonText(const nlohmann::json& value) {

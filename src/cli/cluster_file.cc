@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/json.h"
+#include "base/pool_address.h"
 #include "launch/private_file.h"
 
 namespace rangewell::cli {
@@ -16,11 +17,15 @@ namespace fs = std::filesystem;
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, pid, argv, listen, http, log)
 
 void to_json(nlohmann::json& json, const Cluster& cluster) {
-  json = {{"address", cluster.address}, {"processes", cluster.processes}, {"custodian", cluster.custodian}};
+  json = {{"address", cluster.address},
+          {"pool_id", FormatPoolId(cluster.pool_id)},
+          {"processes", cluster.processes},
+          {"custodian", cluster.custodian}};
 }
 
 void from_json(const nlohmann::json& json, Cluster& cluster) {
   json.at("address").get_to(cluster.address);
+  if (const Result<uint64_t> id = ParsePoolId(json.value("pool_id", "")); id.ok()) cluster.pool_id = *id;
   json.at("processes").get_to(cluster.processes);
   cluster.custodian = json.value("custodian", Member());  // Release 0.1 has none.
 }

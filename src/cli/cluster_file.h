@@ -22,6 +22,7 @@ struct Member {
 
 struct Cluster {
   std::string address;
+  uint64_t pool_id = 0;  // 0 if the file is an earlier release's.
   std::vector<Member> processes;
   Member custodian;  // Of all the nodes. It has no port.
 };

@@ -9,6 +9,7 @@
 
 #include "access/key_sources.h"
 #include "base/limits.h"
+#include "base/pool_address.h"
 #include "launch/custodian.h"
 #include "meta/config.h"
 #include "node/config.h"
@@ -64,6 +65,7 @@ struct ServerOptions {
 
 struct NodeOptions {
   node::Config config = {.listen = "127.0.0.1:7410"};
+  PoolAddress pool;
   ServerOptions server;
   int threads = 0;  // 0 picks a number.
   // Takes more memory than there is, which gives tiny objects a larger allowance for their keys. It is off
@@ -101,19 +103,38 @@ Status RunMeta(const MetaOptions& options);
 
 struct InitOptions {
   std::string ledger;
-  uint32_t shards = meta::Config{}.shards;
-  // Founds a new pool in a ledger that has one, so that no removed version comes back from a backup. There is
-  // no figure to give. It is off because every object is forgotten. Turn it on only after restoring the
-  // ledger. See journal/new-user.md.
+  uint64_t pool_id = 0;  // 0 for the secret's, or else a new one.
+  uint32_t shards = 0;   // 0 for the default.
+  // Empties the ledger's pool. There is no figure to give. It is off because every object is forgotten. See
+  // journal/bugs/replace-returns-early.md.
   bool replace = false;
-  // Lets the pool serve at once, and not after 13 s. It is off because an empty ledger may be a wiped one,
-  // whose leases still run. Turn it on only in a launcher that has just made the ledger. See
-  // journal/bugs/init-skips-the-wait.md.
-  bool just_created = false;
+  std::string secret_file;
   double timeout = 30;
   io::TlsFiles tls = {};
 };
 Status Init(const InitOptions& options);
+Status ShowPoolId(const InitOptions& options);
+
+// recover.cc
+
+struct RecoverCommand {
+  std::string ledger;
+  PoolAddress pool;
+  uint64_t pool_id = 0;
+  // These two are orders, and have no gain to measure. They are off because one may bring removed objects
+  // back, and the other destroys objects. See journal/lost-ledger.md.
+  bool keep_unproved = false;
+  bool drop_unproved = false;
+  std::vector<std::string> only;
+  std::vector<std::string> dead;
+  bool yes = false;
+  double timeout = 60;
+  std::string token_file;
+  std::string secret_file;
+  io::TlsFiles tls;
+  io::TlsFiles ledger_tls;  // Empty means `tls`.
+};
+Status Recover(const RecoverCommand& command);
 
 // keys.cc
 

@@ -40,6 +40,7 @@ class CommandLine {
     AddLocalPoolCommands();
     AddClientCommands();
     AddServerCommands();
+    AddLedgerCommands();
     AddAccessCommands();
     // Not by CLI11's envname, which for each command that was not chosen would overwrite the chosen one's
     // flag.
@@ -131,8 +132,8 @@ class CommandLine {
       }
     }
     // Only a warning: an orchestrator may add variables of its own with our prefix.
-    names.insert(names.end(),
-                 {"config", "secret", "secret-file", "pool", "shared-memory", "token", "token-file"});
+    names.insert(names.end(), {"config", "secret", "secret-file", "pool", "pool-id", "shared-memory", "token",
+                               "token-file"});
     if (const auto unknown = VariablesOtherThan(names); !unknown.empty()) {
       spdlog::warn("`rangewell {}` has no setting for {}", command.get_name(), fmt::join(unknown, ", "));
     }
@@ -178,7 +179,7 @@ class CommandLine {
     const auto add = [this](const std::string& name, const std::string& description, auto action) {
       CLI::App* command = Add("Using a pool", name, description, action);
       command->add_option("--pool", pool_.address,
-                          "Meta servers, HOST:PORT,... (default: RANGEWELL_POOL, or what `up` started)");
+                          "Meta servers, [ID@]HOST:PORT,... (default: RANGEWELL_POOL, or what `up` started)");
       command->add_option("--namespace", pool_.name_space,
                           "The same key in two namespaces names two objects");
       command->add_option("--timeout", pool_.timeout, "Seconds to wait at most")->transform(kSeconds);
@@ -263,8 +264,7 @@ class CommandLine {
                            [this] { return Forget(pool_, forget_); });
     forget
         ->add_option("ADDRESS", forget_.addresses,
-                     "As `status` shows them, `absent` for every node that is away, or `witnesses` for those "
-                     "that held objects wait for")
+                     "As `status` shows them, or `absent` for every node that is away")
         ->required()
         ->default_str("");
     forget->add_flag("--yes", forget_.yes, "Do not ask for confirmation");
@@ -276,14 +276,8 @@ class CommandLine {
     CLI::App* node =
         Add(group, "node", "Lend this machine's memory to a pool", [this] { return RunNode(node_); });
     AddAddresses(node, node_.config.listen, node_.config.advertise, node_.server);
-    const auto set_metas = [this](const std::vector<std::string>& lists) {
-      node_.config.metas = *ParseAddresses(PlainForm(lists));
-    };
-    node->add_option_function<std::vector<std::string>>("--pool", set_metas,
-                                                        "Meta servers, HOST:PORT,... Any one is enough")
-        ->transform(Kind(ParseAddresses))
-        ->required()
-        ->default_str("");
+    AddPool(node, node_.pool, "Any one is enough")->required();
+    AddPoolId(node, node_.config.pool_id, "required, unless --pool or the secret has it");
     AddMemory(node, node_.config.memory, node_.overcommit)->required()->default_str("");
     AddDisks(node);
     node->add_option("--threads", node_.threads, "Threads that move bytes")
@@ -321,7 +315,8 @@ class CommandLine {
 
     CLI::App* meta = Add(group, "meta", "Run a meta server", [this] { return RunMeta(meta_); });
     AddAddresses(meta, meta_.config.listen, meta_.config.advertise, meta_.server);
-    AddLedger(meta, meta_.ledger, meta_.config.shards);
+    AddLedger(meta, meta_.ledger);
+    AddPoolId(meta, meta_.config.pool_id, "required, unless the secret has it");
     AddTls(meta, "--ledger-tls", meta_.ledger_tls, " for etcd, if not the server's own");
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
         ->transform(kCount)
@@ -336,20 +331,6 @@ class CommandLine {
         ->transform(Kind(ParseSeconds, 0, 30 * 86400))
         ->default_str("the pool's, at first 7200");
 
-    CLI::App* init = Add(group, "init", "Found a pool in an empty ledger", [this] { return Init(init_); });
-    AddLedger(init, init_.ledger, init_.shards);
-    AddTls(init, "--tls", init_.tls, " for etcd");
-    init->add_flag("--replace", init_.replace, "Begin a new, empty pool in place of the one that is there")
-        ->transform(kSwitch);
-    init->add_flag(
-            "--just-created", init_.just_created,
-            "For a launcher that has just made the ledger, at an address where no pool was: serve at once")
-        ->transform(kSwitch);
-    init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->transform(kSeconds);
-    init->footer(
-        "An empty ledger may be a wiped one, so a new pool's meta servers first wait a few seconds for nodes "
-        "with objects.\n");
-
     CLI::App* guard = Add(group, "guard", "Start an etcd member once it cannot vote with an old disk",
                           [this] { return guard::RunEtcd(etcd_command_, note_, etcd_http_urls_); });
     guard->add_option("--note", note_, "A file of its own, which no backup includes: put it in /run")
@@ -363,7 +344,70 @@ class CommandLine {
         ->default_str("");
     guard->add_option("COMMAND", etcd_command_, "After --, etcd and its flags")->required()->default_str("");
 
-    for (CLI::App* command : {node, meta, init}) MakeConfigurable(command);
+    for (CLI::App* command : {node, meta}) MakeConfigurable(command);
+  }
+
+  void AddLedgerCommands() {
+    const std::string group = "A pool's ledger";
+
+    CLI::App* init = Add(group, "init", "Found a pool in an empty ledger, and print its id",
+                         [this] { return Init(init_); });
+    CLI::App* pool_id =
+        Add(group, "pool-id", "Print the id of the pool in a ledger", [this] { return ShowPoolId(init_); });
+    for (CLI::App* command : {init, pool_id}) {
+      AddLedger(command, init_.ledger);
+      AddTls(command, "--tls", init_.tls, " for etcd");
+      command->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->transform(kSeconds);
+    }
+    AddPoolId(init, init_.pool_id, "default: the secret's, or a new one. With one, it is safe to run again");
+    AddSecret(init, init_.secret_file)
+        ->description("The pool's secrets. A new id is added to the file, so that servers need no --pool-id");
+    init->add_option("--shards", init_.shards, "Parts of the key space")
+        ->transform(kCount)
+        ->default_str("256, or with --replace the pool's");
+    init->add_flag("--replace", init_.replace,
+                   "Empty the pool that is there. It keeps its id and its settings")
+        ->transform(kSwitch);
+    init->add_flag("--just-created")->group("");  // Launchers give it, and every new pool serves at once.
+
+    CLI::App* recover =
+        Add(group, "recover", "Bring back a pool that has halted, or let in what stays out of it",
+            [this] { return Recover(recover_); });
+    AddLedger(recover, recover_.ledger);
+    AddPool(recover, recover_.pool, "The default is those that the ledger lists");
+    AddPoolId(recover, recover_.pool_id, "default: that of those servers");
+    recover
+        ->add_flag("--keep-unproved", recover_.keep_unproved,
+                   "Serve the replicas that may have missed a remove. Removed objects may return")
+        ->transform(kSwitch);
+    recover->add_flag("--drop-unproved", recover_.drop_unproved, "Destroy those replicas")
+        ->transform(kSwitch);
+    for (const auto& [flag, list, help] :
+         {std::tuple("--only", &recover_.only, "Keep or drop only this node's. Those of others stay out"),
+          std::tuple("--dead", &recover_.dead,
+                     "A meta server that does not answer, and is sure not to be running")}) {
+      recover->add_option(flag, *list, help)
+          ->delimiter(',')
+          ->transform(Kind(ParseAddress))
+          ->type_name("HOST:PORT")
+          ->default_str("");
+    }
+    recover->add_flag("--yes", recover_.yes, "Do not ask for confirmation")->transform(kSwitch);
+    recover
+        ->add_option("--timeout", recover_.timeout, "Seconds to wait for the ledger, and then for the pool")
+        ->transform(kSeconds);
+    recover
+        ->add_option("--token-file", recover_.token_file,
+                     "An administrator's token, if the secret is not given")
+        ->transform(kText);
+    AddSecret(recover, recover_.secret_file);
+    AddTls(recover, "--tls", recover_.tls);
+    AddTls(recover, "--ledger-tls", recover_.ledger_tls, " for etcd, if not those");
+    recover->footer(
+        "Start the meta servers and the nodes first. It shows its plan, and changes nothing until you "
+        "agree.\n");
+
+    for (CLI::App* command : {init, pool_id, recover}) MakeConfigurable(command);
   }
 
   void AddAccessCommands() {
@@ -473,12 +517,36 @@ class CommandLine {
     AddTls(command, "--tls", server.tls);
   }
 
-  static void AddLedger(CLI::App* command, std::string& ledger, uint32_t& shards) {
+  static void AddLedger(CLI::App* command, std::string& ledger) {
     command->add_option("--ledger", ledger, "sqlite:PATH or etcd:HOST:PORT,...")
         ->transform(kText)
         ->required();
-    command->add_option("--shards", shards, "Parts of the key space, fixed when the pool is founded")
-        ->transform(kCount);
+  }
+
+  static CLI::Option* AddPool(CLI::App* command, PoolAddress& pool, const std::string& help) {
+    const auto add = [&pool](const std::vector<std::string>& lists) {
+      for (const std::string& list : lists) {
+        const PoolAddress more = *ParsePoolAddress(list);
+        if (more.pool_id != 0 && pool.pool_id != 0 && more.pool_id != pool.pool_id)
+          throw CLI::ValidationError("--pool", "it names two pools");
+        pool.pool_id |= more.pool_id;
+        pool.servers.insert(pool.servers.end(), more.servers.begin(), more.servers.end());
+      }
+    };
+    return command
+        ->add_option_function<std::vector<std::string>>("--pool", add,
+                                                        "Meta servers, [ID@]HOST:PORT,... " + help)
+        ->transform(Kind(ParsePoolAddress))
+        ->default_str("");
+  }
+
+  static void AddPoolId(CLI::App* command, uint64_t& id, const std::string& help) {
+    command
+        ->add_option_function<std::string>(
+            "--pool-id", [&id](const std::string& text) { id = *ParsePoolId(text); },
+            "The pool's id (" + help + ")")
+        ->check(kPoolId)
+        ->type_name("ID");
   }
 
   CLI::App app_{"A shared memory pool with verified ranged reads, for LLM serving.", "rangewell"};
@@ -491,6 +559,7 @@ class CommandLine {
   launch::CustodianOptions custodian_;
   MetaOptions meta_;
   InitOptions init_;
+  RecoverCommand recover_;
   std::vector<std::string> etcd_command_;
   std::string note_;
   std::vector<std::string> etcd_http_urls_;

@@ -56,6 +56,15 @@ Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folde
   return launch::EtcdLedgerAddress(etcd);
 }
 
+// What follows that flag in the meta servers' command lines, if it is there.
+std::string MetasValueOf(const Cluster& cluster, const std::string& flag) {
+  for (const Member& member : cluster.processes) {
+    const auto at = std::ranges::find(member.argv, flag);
+    if (member.name.starts_with("meta:") && member.argv.end() - at > 1) return at[1];
+  }
+  return "";
+}
+
 }  // namespace
 
 fs::path LedgerFolder(const fs::path& folder) { return folder / "rangewell-ledger"; }
@@ -65,8 +74,8 @@ fs::path DiskFolder(const fs::path& folder, const Member& node) {
   return folder / fs::path(node.log).filename().replace_extension("disk");
 }
 
-Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, const launch::PoolKeys& keys,
-                          launch::PortReservations& ports) {
+Result<Cluster> PlanPool(const UpOptions& options, const fs::path& folder, const launch::PoolKeys& keys,
+                         launch::PortReservations& ports) {
   // Only the default pool asks for the default ports. If all did, a new pool would take the port of another's
   // killed meta server, and with it that pool's nodes.
   const auto reserve = [&](const std::string& role, uint32_t count, uint16_t first_port) {
@@ -89,16 +98,16 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
                                                    : PlanEtcd(*etcd, folder, *ledger_tls);
   if (!ledger.ok()) return ledger.status();
 
-  PoolPlan plan{.ledger = *ledger, .ledger_tls = *ledger_tls};
+  Cluster cluster;
   const std::string program = launch::ThisProgram();
   launch::Argv access_flags = keys.ServerFlags();
   if (options.insecure) access_flags.emplace_back("--insecure");
-  std::string& address = plan.cluster.address;
+  std::string& address = cluster.address;
   // In every command line, since `down` goes by those, and another pool may have the same ports.
   const std::string name = fmt::format("up-{:08x}{:08x}", std::random_device()(), std::random_device()());
   for (Member& meta : *metas) {
     meta.argv = {program,    "meta", "--listen", meta.listen, "--http",     meta.http,
-                 "--domain", name,   "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
+                 "--domain", name,   "--ledger", *ledger,     "--replicas", std::to_string(options.replicas)};
     if (own_certificates) {
       meta.argv.insert(std::ranges::find(meta.argv, "--ledger"),
                        {"--ledger-tls-ca", ledger_tls->authority, "--ledger-tls-cert",
@@ -108,9 +117,9 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
     std::ranges::copy(access_flags, std::back_inserter(meta.argv));
     address += (address.empty() ? "" : ",") + meta.listen;
   }
-  plan.cluster.custodian = {.name = "custodian",
-                            .argv = {program, "custodian", name, "--many-nodes"},
-                            .log = folder / "custodian.log"};
+  cluster.custodian = {.name = "custodian",
+                       .argv = {program, "custodian", name, "--many-nodes"},
+                       .log = folder / "custodian.log"};
   for (Member& node : *nodes) {
     // Here a process is what fails, so each node is a failure domain of its own.
     node.argv = {program,    "node",    "--listen",    node.listen, "--http",
@@ -125,9 +134,34 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
     std::ranges::copy(access_flags, std::back_inserter(node.argv));
   }
   for (auto* members : {&*nodes, &*metas, &*etcd}) {
-    plan.cluster.processes.insert(plan.cluster.processes.end(), members->begin(), members->end());
+    cluster.processes.insert(cluster.processes.end(), members->begin(), members->end());
   }
-  return plan;
+  return cluster;
+}
+
+void SetPoolId(Cluster& cluster, uint64_t id) {
+  cluster.pool_id = id;
+  for (Member& member : cluster.processes) {
+    if (!IsEtcd(member) && member.argv.size() >= 2)
+      member.argv.insert(member.argv.begin() + 2, {"--pool-id", FormatPoolId(id)});
+  }
+}
+
+LocalLedger LedgerOf(const Cluster& cluster) {
+  const std::string prefix = MetasValueOf(cluster, "--ledger-tls-ca").empty() ? "--tls" : "--ledger-tls";
+  return {MetasValueOf(cluster, "--ledger"),
+          {MetasValueOf(cluster, prefix + "-ca"), MetasValueOf(cluster, prefix + "-cert"),
+           MetasValueOf(cluster, prefix + "-key")}};
+}
+
+std::string RecoverCommandFor(const Cluster& cluster) {
+  std::string command = "rangewell recover --pool " + cluster.address;
+  for (const char* flag : {"--ledger", "--secret-file", "--tls-ca", "--tls-cert", "--tls-key",
+                           "--ledger-tls-ca", "--ledger-tls-cert", "--ledger-tls-key"}) {
+    if (const std::string value = MetasValueOf(cluster, flag); !value.empty())
+      command += fmt::format(" {} '{}'", flag, value);
+  }
+  return command;
 }
 
 UpOptions OptionsOf(const Cluster& cluster) {

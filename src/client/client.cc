@@ -170,6 +170,12 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(PoolAddress address, c
     if (!insecure.ok()) return insecure.status();
     auto keys = access::KeyWatcher::Start(KeySourcesOf(options, *insecure));
     if (!keys.ok()) return keys.status();
+    const uint64_t tokens_pool = keys->credentials()->keys()->pool_id();
+    if (address.pool_id == 0) address.pool_id = tokens_pool;
+    if (tokens_pool != 0 && tokens_pool != address.pool_id) {
+      return Status(Code::kInvalid, "the address names the pool " + FormatPoolId(address.pool_id) +
+                                        ", but the token is for " + FormatPoolId(tokens_pool));
+    }
     const io::ForkGuard guard;
     const int threads = options.threads != 0 ? options.threads : DefaultThreads();
     const Result<bool> shares = SwitchFromEnvironment("RANGEWELL_SHARED_MEMORY", true);

@@ -64,8 +64,7 @@ std::string SubstitutePrefix(const std::string& address) {
 }
 
 // Anybody may have made them.
-std::set<std::string> SubstitutesFor(const std::string& address) {
-  const std::string prefix = SubstitutePrefix(address);
+std::set<std::string> SocketsUnder(const std::string& prefix) {
   std::set<std::string> found;
   std::ifstream sockets("/proc/net/unix");
   for (std::string line; std::getline(sockets, line);) {
@@ -96,7 +95,7 @@ Result<io::Descriptor> Connect(const std::string& address, Duration patience = k
     Result<io::Descriptor> named = ConnectAtOnce(address);
     if (named.ok()) return named;
     bool busy = named.status().code() == Code::kBusy;
-    for (const std::string& substitute : SubstitutesFor(address)) {
+    for (const std::string& substitute : SocketsUnder(SubstitutePrefix(address))) {
       Result<io::Descriptor> other = ConnectAtOnce(substitute);
       if (other.ok()) return other;
       busy |= other.status().code() == Code::kBusy;
@@ -237,6 +236,22 @@ Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen) {
   for (Message part; !(part = Receive(answer.descriptors.front())).text.empty();)
     std::ranges::move(part.descriptors, std::back_inserter(descriptors));
   return descriptors;
+}
+
+Result<std::string> ReturnDeposit(const std::string& name, const std::string& listen,
+                                  std::span<const io::Descriptor> descriptors) {
+  std::vector<std::string> names = {name};
+  for (const std::string& address : SocketsUnder(CustodianAddress("")))
+    names.push_back(address.substr(CustodianAddress("").size()));
+  const auto keeper =
+      std::ranges::find_if(names, [](const std::string& each) { return FindCustodian(each).ok(); });
+  if (keeper == names.end()) return Status(Code::kMiss, "this user runs none");
+  // The one that had it may not yet have closed the deposit's socket.
+  for (const auto deadline = Clock::now() + kPatience.tv_sec * 1s;; std::this_thread::sleep_for(1ms)) {
+    const Status status = DepositWithCustodian(*keeper, listen, descriptors);
+    if (status.ok()) return *keeper;
+    if (Clock::now() >= deadline) return status;
+  }
 }
 
 Status TellCustodianOfEmptyStart(const std::string& name) { return Tell(name, {kStartingEmpty}); }

@@ -45,6 +45,11 @@ Status DepositWithCustodian(const std::string& name, const std::string& listen,
 // The node has just bound its port. Empty if nothing was deposited for it.
 Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen);
 
+// Puts back what has just been claimed. A deposit does not say whose it was, so if there is no custodian of
+// that `name`, any other of this user's takes it. Gives the name of the one that did.
+Result<std::string> ReturnDeposit(const std::string& name, const std::string& listen,
+                                  std::span<const io::Descriptor> descriptors);
+
 Status TellCustodianOfEmptyStart(const std::string& name);
 
 }  // namespace rangewell::launch

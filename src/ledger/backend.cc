@@ -24,9 +24,6 @@ class LoopLedger final : public Ledger {
   }
 
   Space space() const override { return backend_->space(); }
-  std::vector<std::string> addresses() const override { return backend_->addresses(); }
-  std::vector<std::string> vetted_addresses() const override { return backend_->vetted_addresses(); }
-  bool closed() const override { return backend_->closed(); }
 
  private:
   // The timeouts of the unfinished calls. Whoever erases an entry runs that call's `done`.

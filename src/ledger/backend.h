@@ -21,9 +21,6 @@ class Backend {
   virtual void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) = 0;
   virtual void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) = 0;
   virtual Space space() const = 0;
-  virtual std::vector<std::string> addresses() const = 0;
-  virtual std::vector<std::string> vetted_addresses() const { return addresses(); }
-  virtual bool closed() const { return false; }
 };
 
 // Past this many unfinished calls of one urgency, further ones get no answer, at once.

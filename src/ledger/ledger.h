@@ -66,7 +66,6 @@ struct Scan {
   std::string end;    // The first key that is not wanted.
   uint32_t limit = 1000;
   bool urgent = false;
-  bool with_age = false;
   bool keys_only = false;  // The values may be left out, and are then empty.
   bool with_identity = false;
 };
@@ -75,12 +74,9 @@ struct Page {
   std::vector<Cell> cells;  // In key order.
   bool more = false;        // The limit cut it short.
   uint64_t revision = 0;
-  // If its age was asked for: it has only just been made, whether empty or from a backup. A ledger that has
-  // gone back in time without that has lost writes by accident.
-  bool new_log = false;
-  uint64_t ledger_id =
-      0;  // Of etcd's cluster. It outlasts its members, and a copy with other members has another.
   Identity identity = {};  // If it was asked for.
+  // Only with the identity. Why there is no ledger at that address, for people. The page is then empty.
+  std::string fault = {};
 };
 
 // How full the ledger is, in bytes. It keeps the history of changes too, until that is compacted.
@@ -115,12 +111,6 @@ class Ledger {
   virtual void Read(Scan scan, Duration timeout, std::function<void(std::optional<Page>)> done) = 0;
   // As it was a moment ago.
   virtual Space space() const = 0;
-  // Where it is: a file's full path, or each member's address. A ledger that is wiped stays where it was.
-  virtual std::vector<std::string> addresses() const = 0;
-  // Those of them at which this very ledger has answered. Any other may be another ledger's.
-  virtual std::vector<std::string> vetted_addresses() const { return addresses(); }
-  // Whether this process will never get an answer from it again, though a new one may.
-  virtual bool closed() const { return false; }
 };
 
 }  // namespace rangewell::ledger

@@ -13,11 +13,15 @@
 namespace rangewell::ledger {
 namespace {
 
+// Empty if the address is of another kind.
+std::string SqlitePath(absl::string_view address) {
+  return absl::ConsumePrefix(&address, "sqlite:") ? Unwrapped(std::string(address)) : "";
+}
+
 Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address, access::CredentialsPtr credentials,
                                              uint64_t first_member) {
+  if (const std::string path = SqlitePath(address); !path.empty()) return OpenSqlite(path);
   absl::string_view rest = address;
-  if (absl::ConsumePrefix(&rest, "sqlite:") && !Unwrapped(std::string(rest)).empty())
-    return OpenSqlite(Unwrapped(std::string(rest)));
   if (absl::ConsumePrefix(&rest, "etcd:")) {
     auto parsed = ParseAddresses(std::string(rest));
     if (!parsed.ok()) return parsed.status();
@@ -36,6 +40,11 @@ Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address,
   auto backend = OpenBackend(address, std::move(credentials), first_member);
   if (!backend.ok()) return backend.status();
   return BindToLoop(loop, std::move(*backend));
+}
+
+Status Create(const std::string& address, bool replace_damaged) {
+  const std::string path = SqlitePath(address);
+  return path.empty() ? Status() : CreateSqlite(path, replace_damaged);
 }
 
 }  // namespace rangewell::ledger

@@ -125,8 +125,7 @@ std::string WhyNotReady(meta::Server& server) {
 
 }  // namespace
 
-Site MetaSite(meta::Server& server, const ledger::Ledger& ledger, io::Loop& loop,
-              access::CredentialsPtr credentials) {
+Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials) {
   auto on_loop = [&loop](const auto& look) {
     return [&loop, look](const Request& request) { return OnLoop(loop, [=] { return look(request); }); };
   };
@@ -143,13 +142,10 @@ Site MetaSite(meta::Server& server, const ledger::Ledger& ledger, io::Loop& loop
   auto scrape = [&server, credentials = std::move(credentials)](const Request& request) {
     return Scrape(server, GrantOf(request, credentials));
   };
-  auto health = [&ledger](const Request&) {
-    return CheckResult(ledger.closed() ? "its ledger was deleted or replaced: restart it" : "");
-  };
   return {{"/", [](const Request&) { return StatusPage(); }},
           {"/status.json", after_census(report)},
           {"/metrics", after_census(scrape)},
-          {"/healthz", on_loop(health)},
+          {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
           {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};
 }
 

@@ -171,6 +171,8 @@ Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::Credential
   };
   auto ready = [&node, &clock = *loops.front()](const Request&) {
     if (node.stats().draining) return CheckResult("it is being drained, or has been");
+    if (node.traffic().stays_out)
+      return CheckResult("its replicas stay out until `rangewell recover` is told to keep or drop them");
     if (node.traffic().unreachable)
       return CheckResult("a meta server cannot reach it at its advertised address");
     if (node.traffic().kept_replicas > 0 && !node.store().leases().CoverAll(clock.Now()))

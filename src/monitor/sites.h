@@ -17,7 +17,6 @@ namespace rangewell::monitor {
 Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::CredentialsPtr credentials);
 
 // Also has the status page, at /.
-Site MetaSite(meta::Server& server, const ledger::Ledger& ledger, io::Loop& loop,
-              access::CredentialsPtr credentials);
+Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials);
 
 }  // namespace rangewell::monitor

@@ -83,6 +83,7 @@ Response StatusReport(meta::Server& server, const access::Grant& visitor, bool h
   json report = {{"pool_id", fmt::format("{:016x}", map.pool_id())},
                  {"server", server.address()},
                  {"confirmed", server.membership().confirmed()},
+                 {"halted", description.halted()},
                  {"objects", description.objects()},
                  {"under_replicated", description.under_replicated()},
                  {"awaited", json(std::vector<std::string>(description.awaited_servers().begin(),

@@ -49,15 +49,18 @@ class StuckThread : public testing::TestWithParam<std::string> {
     io::TlsFiles tls;
     if (GetParam() == "tls") tls = *launch::WriteCertificates(folder_, {"127.0.0.1"});
     options.tls_ca_file = tls.authority;
+    const std::string pool_id = "0123456789abcdef";
     const auto start = [&](launch::Argv argv) {
       argv.insert(argv.begin(), RANGEWELL_PROGRAM);
+      argv.insert(argv.end(), {"--pool-id", pool_id});
       if (!tls.empty())
         argv.insert(argv.end(),
                     {"--tls-ca", tls.authority, "--tls-cert", tls.certificate, "--tls-key", tls.key});
       return std::move(*launch::Process::Start(argv, {}));
     };
     const std::string ledger = "sqlite:" + folder_ + "/ledger";
-    auto init = launch::Process::Start({RANGEWELL_PROGRAM, "init", "--ledger", ledger, "--just-created"}, {});
+    auto init = launch::Process::Start(
+        {RANGEWELL_PROGRAM, "init", "--ledger", ledger, "--pool-id", pool_id, "--just-created"}, {});
     ASSERT_TRUE(Eventually([&] { return !init->Running(); }));
     const std::string address = *ports_.Reserve();
     meta_ = start({"meta", "--listen", address, "--ledger", ledger, "--replicas", "1"});

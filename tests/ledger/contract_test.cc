@@ -16,7 +16,7 @@ class LedgerContract : public testing::TestWithParam<std::string> {
  protected:
   TempFolder folder_;
   std::unique_ptr<EtcdCluster> etcd_ = GetParam() == "etcd" ? std::make_unique<EtcdCluster>(1) : nullptr;
-  std::string address_ = etcd_ ? etcd_->address() : "sqlite:" + folder_ / "ledger.db";
+  std::string address_ = etcd_ ? etcd_->address() : NewSqlite(folder_ / "ledger.db");
   BlockingLedger ledger_{address_};
 };
 
@@ -121,10 +121,11 @@ INSTANTIATE_TEST_SUITE_P(Both, LedgerContract, testing::Values("sqlite", "etcd")
 
 TEST(LedgerAddress, MistakesAreExplained) {
   io::LoopThreads threads(1, "test");
-  for (const char* address : {"", "redis:x", "sqlite:", "sqlite:/no/such/folder/x", "etcd:", "etcd:host",
-                              "etcd:host:0", "etcd:a:1,", "etcd:http://a:1"}) {
+  for (const char* address :
+       {"", "redis:x", "sqlite:", "etcd:", "etcd:host", "etcd:host:0", "etcd:a:1,", "etcd:http://a:1"}) {
     EXPECT_EQ(Open(*threads.loops()[0], address).status().code(), Code::kInvalid) << address;
   }
+  EXPECT_EQ(Create("sqlite:/no/such/folder/x").code(), Code::kInvalid);
 }
 
 }  // namespace

@@ -73,34 +73,11 @@ TEST(EtcdLedger, AMemberThatIsAClusterOfItsOwnIsNotBelieved) {
   etcd.AwaitServing(0);
   EXPECT_EQ(running.Get("beat"), "1");
   EXPECT_EQ(BlockingLedger(etcd.address()).Get("beat"), "1");
-  EXPECT_NE(running.Read({"a", "z"})->ledger_id, 0);
-  EXPECT_TRUE(Eventually([&] {
-    std::vector<std::string> addresses;
-    running.OnLoop([&](std::unique_ptr<Ledger>& ledger) { addresses = ledger->vetted_addresses(); });
-    return addresses == std::vector{etcd.member(1), etcd.member(2)};
-  }));
 
   etcd.Kill(1);
   etcd.Kill(2);
   EXPECT_FALSE(running.Read({"a", "z"}, 500ms));
   EXPECT_FALSE(BlockingLedger(etcd.address()).Read({"a", "z"}, 500ms));
-}
-
-TEST(EtcdLedger, AMemberThatHasNeverAnsweredIsNotVouchedFor) {
-  EtcdCluster etcd(3);
-  etcd.Kill(0);
-  BlockingLedger ledger(etcd.address());
-  ExpectSwapsResume(ledger);
-  const auto vouches_for = [&](const std::vector<std::string>& members) {
-    return Eventually([&] {
-      std::vector<std::string> addresses;
-      ledger.OnLoop([&](std::unique_ptr<Ledger>& opened) { addresses = opened->vetted_addresses(); });
-      return addresses == members;
-    });
-  };
-  EXPECT_TRUE(vouches_for({etcd.member(1), etcd.member(2)}));
-  etcd.Start(0);
-  EXPECT_TRUE(vouches_for({etcd.member(0), etcd.member(1), etcd.member(2)}));
 }
 
 TEST(EtcdLedger, OneMemberOfTheTwoThatAreListedIsEnough) {

@@ -28,6 +28,11 @@ TempFolder::TempFolder() {
   path_ = mkdtemp(pattern.data());
 }
 
+std::string NewSqlite(const std::string& path) {
+  EXPECT_TRUE(Create("sqlite:" + path).ok());
+  return "sqlite:" + path;
+}
+
 BlockingLedger::BlockingLedger(const std::string& address)
     : ledger_(std::move(*Open(*threads_.loops()[0], address))) {
   threads_.Start();

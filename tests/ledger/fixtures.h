@@ -32,6 +32,9 @@ class TempFolder {
   std::filesystem::path path_;
 };
 
+// Gives the address.
+std::string NewSqlite(const std::string& path);
+
 class BlockingLedger {
  public:
   explicit BlockingLedger(const std::string& address);

@@ -139,7 +139,7 @@ class SqliteIdentity : public testing::Test {
     return IdentityOf(ledger);
   }
   static Identity RecordAt(const std::string& path) {
-    BlockingLedger ledger("sqlite:" + path);
+    BlockingLedger ledger(NewSqlite(path));
     return Record(ledger);
   }
 

@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "base/time.h"
 #include "cli/commands.h"
 #include "cli/confirm.h"
 #include "cli/connect.h"
-#include "wire/absent_nodes.h"
 
 namespace rangewell::cli {
 
@@ -28,16 +25,11 @@ Status Forget(const PoolOptions& pool, const ForgetCommand& command) {
     }
   }
   if (!known.empty() && !command.yes) {
-    const auto witnesses = std::ranges::count(known, wire::kLostWitnesses);
-    std::string question;
-    if (witnesses > 0)
-      question += "Held objects will be served, also any whose removes the ledger has lost.\n";
-    if (witnesses < std::ssize(known))
-      question +=
-          "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n"
-          "The objects on a forgotten node's drives are given up. With `absent`, so are those on every drive "
-          "that is left out.\n";
-    question += fmt::format("Declare {} dead?", fmt::join(known, ", "));
+    const std::string question = fmt::format(
+        "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n"
+        "The objects on a forgotten node's drives are given up. With `absent`, so are those on every drive "
+        "that is left out.\nDeclare {} dead?",
+        fmt::join(known, ", "));
     if (Status confirmed = Confirm(question, "nothing was forgotten"); !confirmed.ok()) return confirmed;
   }
   for (const std::string& address : known) {

@@ -1,52 +1,68 @@
-#include "cli/commands/init.h"
+// `rangewell init` and `rangewell pool-id`.
 
 #include <fmt/core.h>
+#include <unistd.h>
 
-#include <future>
+#include <fstream>
 #include <thread>
 
-#include "io/loop_threads.h"
-#include "ledger/open.h"
-#include "meta/ownership/founding.h"
+#include "base/pool_address.h"
+#include "cli/commands.h"
+#include "cli/ledger_session.h"
+#include "cli/pool_id.h"
+#include "cli/remark.h"
 
 namespace rangewell::cli {
+namespace {
 
-Status FoundPool(const InitOptions& options, const std::function<Status()>& keep_trying) {
-  const auto keys = access::KeyWatcher::Start({.tls = options.tls});
-  if (!keys.ok()) return keys.status();
-  io::LoopThreads threads(1, "init");
-  io::Loop& loop = *threads.loops().front();
-  auto ledger = ledger::Open(loop, options.ledger, keys->credentials());
-  if (!ledger.ok()) return ledger.status();
-  threads.Start();
+// A server that has not yet read the new map may grant leases for as long as it is confirmed.
+constexpr Duration kOldLeasesEnd = kTakeoverWait + kLeaseWait;
 
-  using enum meta::Ground;
-  const meta::Ground ground = options.replace ? kReplace : options.just_created ? kJustCreated : kEmpty;
-  const Time deadline = loop.Now() + FromSeconds(options.timeout);
-  Status status;
-  for (bool in_doubt = false;; in_doubt |= status.code() == Code::kTimeout) {
-    auto done = std::make_shared<std::promise<Status>>();
-    loop.Post([&, done] {
-      meta::FoundPool(loop, **ledger, options.shards,
-                      std::chrono::system_clock::now().time_since_epoch() / 1us, ground,
-                      [done](Status outcome) { done->set_value(std::move(outcome)); });
-    });
-    status = done->get_future().get();
-    // A write that got no answer may have landed, and then the next attempt finds a pool.
-    if (status.code() == Code::kInvalid && in_doubt) status = {};
-    if (status.ok() || status.code() == Code::kInvalid || loop.Now() >= deadline) break;
-    if (status = keep_trying(); !status.ok()) break;
-    std::this_thread::sleep_for(20ms);
-  }
-  threads.Stop();
-  return status;
+Status CannotNote(const std::string& secret_file, const std::string& id) {
+  return {Code::kInvalid, fmt::format("cannot write to {}: add the line `pool {}` to it, and run this again",
+                                      secret_file, id)};
 }
 
+}  // namespace
+
 Status Init(const InitOptions& options) {
-  if (options.replace && options.just_created) return {Code::kInvalid, "--just-created excludes --replace"};
-  const Status status = FoundPool(options, [] { return Status(); });
-  if (status.ok()) fmt::print("{} holds a pool; start meta servers on it\n", options.ledger);
-  return status;
+  const Result<access::Keys> keys = access::LoadKeys({.secrets = SecretSource(options.secret_file)});
+  if (!keys.ok()) return keys.status();
+  const Result<uint64_t> named = ChoosePoolId(options.pool_id, 0, *keys);
+  if (!named.ok()) return named.status();
+  // With --pool-id, the servers can be given that too.
+  const bool notes_id = !options.replace && !options.secret_file.empty() && *named == 0;
+  if (notes_id && ::access(options.secret_file.c_str(), W_OK) != 0)
+    return CannotNote(options.secret_file, access::RandomHex(sizeof(uint64_t)));
+
+  const auto session = LedgerSession::Open(options.ledger, options.tls);
+  if (!session.ok()) return session.status();
+  const Result<uint64_t> founded = (*session)->Found(
+      {.pool_id = *named, .shards = options.shards, .replace = options.replace}, ForAtMost(options.timeout));
+  if (!founded.ok()) return founded.status();
+  const std::string id = FormatPoolId(*founded);
+
+  if (options.replace) {
+    Remark("Waiting {:.0f} s, until no lease on the old objects is left\n", Seconds(kOldLeasesEnd));
+    std::this_thread::sleep_for(kOldLeasesEnd);
+  } else if (notes_id) {
+    // The file may lack its last newline.
+    if (!(std::ofstream(options.secret_file, std::ios::app) << "\npool " << id << '\n' << std::flush))
+      return CannotNote(options.secret_file, id);
+    Remark("The pool's id is now in {}. Give that file to every meta server and node\n", options.secret_file);
+  } else if (keys->pool_id() == 0) {
+    Remark("Start every meta server and node with --pool-id {}\n", id);
+  }
+  fmt::print("{}\n", id);
+  return {};
+}
+
+Status ShowPoolId(const InitOptions& options) {
+  const auto session = LedgerSession::Open(options.ledger, options.tls);
+  if (!session.ok()) return session.status();
+  const Result<wire::PoolMap> map = (*session)->ReadMap(ForAtMost(options.timeout));
+  if (map.ok()) fmt::print("{}\n", FormatPoolId(map->pool_id()));
+  return map.status();
 }
 
 }  // namespace rangewell::cli

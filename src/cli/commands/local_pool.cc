@@ -15,9 +15,9 @@
 #include "base/time.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
-#include "cli/commands/init.h"
 #include "cli/pool_folder.h"
 #include "cli/pool_plan.h"
+#include "cli/recovery_run.h"
 #include "cli/remark.h"
 #include "cli/settings/memory_limit.h"
 #include "cli/settings/settings.h"
@@ -31,6 +31,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStartLimit = 60s;
+// A pool that is resumed has this long to serve, before `up` looks for a lost ledger or unproved replicas.
+constexpr Duration kLookIntoItAfter = 8s;
 
 // Held while a pool starts or stops, so that `up`s and `down`s of one folder take turns.
 class FolderLock {
@@ -68,6 +70,9 @@ class LocalPool {
   }
 
   bool resumed() const { return resumed_; }
+  // What to tell the user, if the pool runs but cannot serve all that it has until they decide.
+  const std::string& needs_order() const { return needs_order_; }
+  uint64_t id() const { return cluster_.pool_id; }
   const std::string& address() const { return cluster_.address; }
   const launch::PoolKeys& keys() const { return keys_; }
 
@@ -115,13 +120,14 @@ class LocalPool {
     fs::create_directory(LedgerFolder(folder_));
     auto plan = PlanPool(options_, folder_, keys_, ports_);
     if (!plan.ok()) return plan.status();
-    cluster_ = plan->cluster;
+    cluster_ = *plan;
     if (Status status = Launch("etcd:"); !status.ok()) return status;
-    const InitOptions init{.ledger = plan->ledger,
-                           .just_created = true,
-                           .timeout = Seconds(kStartLimit),
-                           .tls = plan->ledger_tls};
-    if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
+    const Result<uint64_t> id = [&]() -> Result<uint64_t> {
+      const auto session = OpenLedger();
+      return session.ok() ? (*session)->Found({}, WhileStarting()) : session.status();
+    }();
+    if (!id.ok()) return id.status();
+    SetPoolId(cluster_, *id);
     if (Status status = Launch(cluster_.custodian); !status.ok()) return status;
     if (Status status = LaunchServers(); !status.ok()) return status;
     std::move(on_failure).Cancel();
@@ -130,7 +136,6 @@ class LocalPool {
 
   Status Resume(const Cluster& earlier) {
     cluster_ = earlier;
-    // A node that met another pool's meta server on one of these ports would give its disk to that pool.
     for (Member& member : cluster_.processes) {
       for (const std::string& address : std::set{member.listen, member.http}) {
         if (Status status = ports_.ReserveExactly(address); !status.ok()) {
@@ -149,7 +154,52 @@ class LocalPool {
       if (Status status = Launch(custodian); !status.ok()) return status;
     }
     if (Status status = Launch("etcd:"); !status.ok()) return status;
+    if (cluster_.pool_id == 0) {
+      const auto session = OpenLedger();
+      const Result<wire::PoolMap> map =
+          session.ok() ? (*session)->ReadMap(WhileStarting()) : session.status();
+      if (!map.ok()) {
+        return {
+            map.status().code(),
+            fmt::format("cannot learn the id of the pool in {}: {}. To delete the pool, run `rangewell down`",
+                        folder_.string(), map.status().message())};
+      }
+      SetPoolId(cluster_, map->pool_id());
+    }
     return LaunchServers();
+  }
+
+  Result<std::unique_ptr<LedgerSession>> OpenLedger() const {
+    const LocalLedger ledger = LedgerOf(cluster_);
+    return LedgerSession::Open(ledger.address, ledger.tls);
+  }
+
+  KeepTrying WhileStarting() {
+    return [this, in_time = ForAtMost(Seconds(kStartLimit))] {
+      const Status status = CheckStartup();
+      return status.ok() ? in_time() : status;
+    };
+  }
+
+  // Does what needs no order. It has started every process of the pool, so no other nodes have served.
+  Status Recover() {
+    const auto session = OpenLedger();
+    if (!session.ok()) return session.status();
+    const auto keys = access::LoadKeys(
+        {.token = {.file = keys_.token}, .tls = {keys_.tls.authority}, .only_user = geteuid()});
+    if (!keys.ok()) return keys.status();
+    RecoveryRun run(**session, {.pool_id = cluster_.pool_id,
+                                .servers = ParsePoolAddress(cluster_.address)->servers,
+                                .credentials = std::make_shared<access::Credentials>(*keys)});
+    const Result<meta::RecoveryPlan> plan = run.Plan();
+    if (!plan.ok() || plan->step == meta::RecoveryPlan::kNothingToDo) return plan.status();
+    if (plan->step == meta::RecoveryPlan::kReady) {
+      Remark("Recovering the pool.\n{}", plan->text);
+      return run.CarryOut(*plan);
+    }
+    needs_order_ =
+        fmt::format("{}The pool is left running for that:\n  {}", plan->text, RecoverCommandFor(cluster_));
+    return {};
   }
 
   Status LaunchServers() {
@@ -194,6 +244,8 @@ class LocalPool {
 
   Status AwaitServing() {
     const auto deadline = std::chrono::steady_clock::now() + kStartLimit;
+    auto look_into_it = std::chrono::steady_clock::now() + kLookIntoItAfter;
+    std::string obstacle;
     std::unique_ptr<Client> client;
     while (std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(10ms);
@@ -207,9 +259,14 @@ class LocalPool {
         client = std::move(*connected);
       }
       if (const auto pool = client->Describe(); pool.ok() && Complete(*pool)) return {};
+      if (!resumed_ || std::chrono::steady_clock::now() < look_into_it) continue;
+      const Status recovered = Recover();
+      if (!needs_order_.empty()) return {};
+      obstacle = recovered.ok() ? "" : " (" + recovered.message() + ")";
+      look_into_it = std::chrono::steady_clock::now() + kLookIntoItAfter;
     }
-    return {Code::kTimeout, fmt::format("the pool does not serve after {} s; see the logs in {}",
-                                        Seconds(kStartLimit), folder_.string())};
+    return {Code::kTimeout, fmt::format("the pool does not serve after {} s{}; see the logs in {}",
+                                        Seconds(kStartLimit), obstacle, folder_.string())};
   }
 
   const StopSignals stop_;
@@ -219,6 +276,7 @@ class LocalPool {
   launch::PoolKeys keys_;
   Cluster cluster_;
   bool resumed_ = false;
+  std::string needs_order_;
   std::vector<Child> children_;
 };
 
@@ -244,12 +302,21 @@ Status Up(const UpOptions& options) {
   for (const std::string& variable : VariablesOtherThan({})) unsetenv(variable.c_str());
   LocalPool pool(options, *folder);
   if (Status status = pool.Start(); !status.ok()) return status;
+  if (!pool.needs_order().empty()) {
+    if (options.detach) {
+      pool.Detach();
+      return {Code::kUnavailable, pool.needs_order()};
+    }
+    fmt::print("{}\n", pool.needs_order());
+    std::fflush(stdout);
+    return pool.Watch();
+  }
   const std::string down = options.dir.empty() ? "rangewell down" : "rangewell down --dir " + options.dir;
   fmt::print(
-      "Serving at {}\n  nodes: {} of {}   replicas: {}   meta servers: {}   ledger: {}\n"
+      "Serving at {}\n  nodes: {} of {}   replicas: {}   meta servers: {}   ledger: {}   id: {}\n"
       "  cluster.json and the logs are in {}\n  Stop it with {}`{}`\n",
       pool.address(), options.nodes, FormatSize(options.memory), options.replicas, options.metas,
-      options.ledger, folder->string(), options.detach ? "" : "Ctrl-C or ", down);
+      options.ledger, FormatPoolId(pool.id()), folder->string(), options.detach ? "" : "Ctrl-C or ", down);
   if (pool.resumed()) fmt::print("  This resumes the pool that was in that folder\n");
   if (options.secure)
     fmt::print("  Clients need a token: export RANGEWELL_TOKEN_FILE={}\n", pool.keys().token);

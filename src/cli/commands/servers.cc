@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "cli/commands.h"
 #include "cli/network_stack.h"
+#include "cli/pool_id.h"
 #include "cli/settings/addresses.h"
 #include "cli/settings/memory_limit.h"
 #include "cli/settings/units.h"
@@ -131,6 +132,18 @@ node::KeptMemory ClaimMemory(const node::Node& node, const std::string& custodia
   return {};
 }
 
+Status RefuseMemory(const node::Node& node, const node::KeptMemory& memory, const std::string& custodian,
+                    const std::string& why) {
+  const Result<std::string> keeper = launch::ReturnDeposit(custodian, node.listen_address(), memory);
+  if (!keeper.ok())
+    return {Code::kInvalid,
+            fmt::format("{}, and no custodian takes it back: {}", why, keeper.status().message())};
+  return {Code::kInvalid,
+          fmt::format("{}. Mend its pool's id. Or, to give those objects up, restart the custodian {}, "
+                      "which has them again",
+                      why, *keeper)};
+}
+
 Status DepositMemory(node::Node& node, const std::string& custodian, std::vector<io::Descriptor> reserved) {
   const uint64_t replicas = node.stats().replicas;
   reserved.pop_back();
@@ -165,6 +178,11 @@ Status RunNode(const NodeOptions& options) {
   const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
+  const Result<uint64_t> pool_id =
+      RequirePoolId(config.pool_id, options.pool.pool_id, *config.credentials->keys());
+  if (!pool_id.ok()) return pool_id.status();
+  config.pool_id = *pool_id;
+  config.metas = options.pool.servers;
   config.max_connections = sysconf(_SC_OPEN_MAX);
   std::vector<io::Descriptor> reserved = ReserveDescriptors();
   if (!options.replica_log.empty()) {
@@ -188,8 +206,16 @@ Status RunNode(const NodeOptions& options) {
   if (!http.ok()) return http.status();
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
+  node::KeptMemory memory = ClaimMemory(**node, options.custodian);
+  if (const uint64_t owner = node::PoolOf(memory); owner != 0 && owner != config.pool_id) {
+    reserved.clear();
+    return RefuseMemory(
+        **node, memory, options.custodian,
+        fmt::format("the memory that was kept for this node has objects of the pool {}, and not of {}",
+                    FormatPoolId(owner), FormatPoolId(config.pool_id)));
+  }
   threads.Start();
-  (*node)->Join(ClaimMemory(**node, options.custodian));
+  (*node)->Join(std::move(memory));
 
   const bool may_restart = AwaitStop(**node, process->stop) != SIGINT && !options.custodian.empty() &&
                            HasCustodian(options.custodian);
@@ -222,6 +248,9 @@ Status RunMeta(const MetaOptions& options) {
   const auto process = Prepare(config.listen, config.advertise, options.server);
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
+  const Result<uint64_t> pool_id = RequirePoolId(config.pool_id, 0, *config.credentials->keys());
+  if (!pool_id.ok()) return pool_id.status();
+  config.pool_id = *pool_id;
   config.max_connections = sysconf(_SC_OPEN_MAX);
   access::KeySources for_ledger{.tls = options.ledger_tls, .for_etcd = true};
   if (for_ledger.tls.empty() && options.ledger.starts_with("etcd:")) {
@@ -238,16 +267,16 @@ Status RunMeta(const MetaOptions& options) {
 
   io::LoopThreads threads(1, "meta");
   io::Loop& loop = *threads.loops().front();
-  config.to_unix_time = std::chrono::system_clock::now().time_since_epoch() - loop.Now().time_since_epoch();
   // The etcd member that takes a call has twice the work of the others, so the servers spread over them.
   auto ledger =
       ledger::Open(loop, options.ledger, ledger_keys->credentials(), /*first_member=*/loop.Random());
   if (!ledger.ok()) return ledger.status();
   auto server = meta::Server::Start(loop, **ledger, config);
   if (!server.ok()) return server.status();
-  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, **ledger, loop, config.credentials));
+  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, loop, config.credentials));
   if (!http.ok()) return http.status();
-  spdlog::info("meta server on {} with ledger {}", (*server)->address(), options.ledger);
+  spdlog::info("meta server on {} with ledger {}, for the pool {}", (*server)->address(), options.ledger,
+               FormatPoolId(config.pool_id));
   threads.Start();
   process->stop.Wait();
 

@@ -114,8 +114,11 @@ std::string Format(PoolStatus pool) {
   }
   const bool serving = pool.serving && std::ranges::any_of(pool.nodes, &NodeStatus::up);
   return fmt::format("Pool {}: {}, {} shards, {} replicas by default\n", pool.pool_id,
-                     serving ? "serving" : "not fully serving", pool.shards, pool.replicas) +
-         Totals(pool) +
+                     serving               ? "serving"
+                     : pool.halted.empty() ? "not fully serving"
+                                           : "halted",
+                     pool.shards, pool.replicas) +
+         Totals(pool) + (pool.halted.empty() ? "" : "\nA meta server says that " + pool.halted + ".\n") +
          (pool.awaited.empty() ? "" : "\nChanges wait: " + wire::AdviceToForget(pool.awaited) + "\n") +
          Tiers(pool) + Namespaces(pool) + Format(metas) + Format(nodes) + "\nNodes report once a second.\n";
 }

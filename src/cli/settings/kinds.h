@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/pool_address.h"
 #include "base/text.h"
 #include "base/values.h"
 #include "cli/settings/settings.h"
@@ -14,6 +15,7 @@
 namespace rangewell::cli {
 
 inline std::string PlainForm(const HostAndPort& address) { return address.ToString(); }
+inline std::string PlainForm(const PoolAddress& address) { return address.ToString(); }
 inline std::string PlainForm(const std::vector<std::string>& list) {
   return fmt::format("{}", fmt::join(list, ","));
 }
@@ -51,6 +53,8 @@ inline const CLI::Validator kText =
 inline const CLI::Validator kList(
     [](const std::string& text) -> std::string { return MembersOf(text).empty() ? "the list is empty" : ""; },
     "");
+inline const CLI::Validator kPoolId(
+    [](const std::string& text) { return ParsePoolId(text).status().message(); }, "");
 inline const CLI::Validator kSwitch = Kind(ParseSwitch);
 inline const CLI::Validator kCount = Kind(ParseCount, 1, 1 << 16);
 inline const CLI::Validator kSeconds = Kind(ParseSeconds, 0.001, 86400);

@@ -399,11 +399,6 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
 // a miss. A successor never lives beside this pool. And it has taken the
 // place of every server that the client was given.
 void Router::ChangePool(wire::Message& other, io::Callback done) {
-  if (!map_.settled() && !given_two_pools()) {
-    Adopt(other);
-    return done();
-  }
-  if (!other.map().settled()) return done();
   waiting_for_change_.push_back(std::move(done));
   if (waiting_for_change_.size() > 1) return;
   struct NodeRequest {

@@ -16,8 +16,6 @@ namespace asio = boost::asio;
 // However slow etcd has been, renewals must leave a frozen member while their server is still confirmed.
 constexpr Duration kLongestUrgentWait = 200ms;
 constexpr Duration kLongestBulkWait = 500ms;
-// A restore keeps the revision, and may keep the cluster's id, but it begins the Raft log afresh.
-constexpr uint64_t kEntriesInANewLog = 64;
 
 class Etcd final : public Backend {
  public:
@@ -25,16 +23,16 @@ class Etcd final : public Backend {
       : urgent_(members, kLongestUrgentWait),
         bulk_(members, kLongestBulkWait),
         space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period),
-        vetting_(bulk_.worker.context(), members),
-        members_(members) {}
+        vetting_(bulk_.worker.context(), members) {}
   ~Etcd() override { bulk_.worker.Stop(); }
 
   void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
     IoThread& io_thread = transaction.urgent ? urgent_ : bulk_;
-    io_thread.Call(etcd::TransactionRequest(transaction), deadline, [done](std::optional<etcd::Reply> reply) {
-      if (!reply || reply->too_large) return done({.too_large = reply.has_value()});
-      done({reply->succeeded ? Outcome::kCommitted : Outcome::kRefused, reply->page.revision});
-    });
+    io_thread.Run(io_thread.cluster.Call(etcd::TransactionRequest(transaction), deadline),
+                  [done](std::optional<etcd::Reply> reply) {
+                    if (!reply || reply->too_large) return done({.too_large = reply.has_value()});
+                    done({reply->succeeded ? Outcome::kCommitted : Outcome::kRefused, reply->page.revision});
+                  });
   }
 
   void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) override {
@@ -42,40 +40,18 @@ class Etcd final : public Backend {
     asio::awaitable<std::optional<etcd::Reply>> call =
         scan.with_identity ? io_thread.identifier.Read(etcd::ScanRequest(scan), deadline)
                            : io_thread.cluster.Call(etcd::ScanRequest(scan), deadline);
-    io_thread.Run(std::move(call), [=, &io_thread](std::optional<etcd::Reply> reply) {
-      if (!reply || !scan.with_age) return done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
-      io_thread.Call(etcd::StatusRequest(), deadline,
-                     [done, page = std::move(reply->page)](std::optional<etcd::Reply> status) mutable {
-                       page.new_log = status && status->log_entries < kEntriesInANewLog;
-                       done(status ? std::optional(std::move(page)) : std::nullopt);
-                     });
+    io_thread.Run(std::move(call), [done](std::optional<etcd::Reply> reply) {
+      done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
     });
   }
 
   Space space() const override { return space_.space(); }
-  std::vector<std::string> addresses() const override {
-    std::vector<std::string> listed;
-    for (const etcd::Address& member : members_) listed.push_back(member.name.WithPort());
-    return listed;
-  }
-  std::vector<std::string> vetted_addresses() const override {
-    std::vector<std::string> believed;
-    for (const etcd::Address& member : members_) {
-      if (!member.standing || member.standing->borne_out) believed.push_back(member.name.WithPort());
-    }
-    return believed;
-  }
 
  private:
   struct IoThread {
     IoThread(const std::vector<etcd::Address>& members, Duration longest_usual_wait)
         : cluster(worker.context(), members, longest_usual_wait) {}
     ~IoThread() { worker.Stop(); }
-
-    void Call(etcd::Request request, Deadline deadline,
-              std::function<void(std::optional<etcd::Reply>)> done) {
-      Run(cluster.Call(std::move(request), deadline), std::move(done));
-    }
 
     void Run(asio::awaitable<std::optional<etcd::Reply>> call,
              std::function<void(std::optional<etcd::Reply>)> done) {
@@ -94,7 +70,6 @@ class Etcd final : public Backend {
   IoThread bulk_;
   etcd::SpaceKeeper space_;
   etcd::Vetting vetting_;
-  const std::vector<etcd::Address> members_;
 };
 
 }  // namespace

@@ -100,7 +100,6 @@ std::optional<Reply> ParseReply(std::string_view body) {
                 .page = {.more = answer.value("more", false)},
                 .members = answer.value("members", json::array()).size()};
     if (reply.members == 0) reply.page.revision = Number(header.at("revision"));
-    reply.page.ledger_id = reply.cluster;
     reply.log_entries = Number(answer.value("raftIndex", json("0")));
     reply.applied_entries = Number(answer.value("raftAppliedIndex", json("0")));
     reply.bytes_in_use = Number(answer.value("dbSizeInUse", json("0")));

@@ -20,7 +20,6 @@ namespace rangewell::ledger::etcd {
 struct Standing {
   std::atomic<uint64_t> cluster = 0;  // The id that its answers must carry, once that is known.
   std::atomic<bool> shunned = false;
-  std::atomic<bool> borne_out = false;  // It has answered with that id, and is not shunned.
 };
 
 struct Address {

@@ -118,7 +118,6 @@ void Vetting::Publish() {
                            "as docs/operations.md says",
                            foreign ? "is in another cluster" : "has other contents"));
     }
-    candidate.standing->borne_out = cluster_ != 0 && candidate.cluster == cluster_ && !candidate.diverged;
     candidate.standing->cluster = cluster_;
     candidate.standing->shunned = foreign || candidate.diverged;
   }

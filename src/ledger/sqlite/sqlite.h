@@ -9,8 +9,12 @@
 
 namespace rangewell::ledger {
 
-// Creates the file if there is none. If it is later deleted or replaced, every call goes unanswered from
-// then on: this process would otherwise keep a private ledger beside the one that newer processes see.
-Result<std::unique_ptr<Backend>> OpenSqlite(const std::string& path);
+// It follows whichever file is at `path`, and creates none. While there is none, or that is not a whole
+// ledger, a scan `with_identity` gives an empty page with a `fault`, and other calls go unanswered.
+std::unique_ptr<Backend> OpenSqlite(const std::string& path);
+
+// Makes an empty ledger, unless a whole one is there. A damaged one is refused, or with `replace_damaged` is
+// kept beside the new one, under a longer name.
+Status CreateSqlite(const std::string& path, bool replace_damaged);
 
 }  // namespace rangewell::ledger

@@ -11,20 +11,21 @@
 namespace rangewell::ledger::sqlite {
 
 struct Failure : std::runtime_error {
+  // The statements are fixed, so SQLITE_ERROR says that the tables are not a ledger's.
   Failure(int code, const char* what)
-      : std::runtime_error(what), locked(code == SQLITE_BUSY), malformed(code == SQLITE_CORRUPT) {}
+      : std::runtime_error(what),
+        locked(code == SQLITE_BUSY),
+        damaged(code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR) {}
   explicit Failure(sqlite3* db) : Failure(sqlite3_errcode(db), sqlite3_errmsg(db)) {}
-  Failure() : Failure(SQLITE_CORRUPT, "it is damaged") {}
   bool locked;
-  bool malformed;
+  bool damaged;
 };
 
 using Database = std::unique_ptr<sqlite3, decltype(&sqlite3_close)>;
 
-inline Database OpenDatabase(const std::string& path,
-                             int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) {
+inline Database OpenDatabase(const std::string& path) {
   sqlite3* db = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &db, flags, nullptr);
+  const int code = sqlite3_open_v2(path.c_str(), &db, SQLITE_OPEN_READWRITE, nullptr);
   Database database(db, &sqlite3_close);
   if (code != SQLITE_OK) throw Failure(db);
   return database;
@@ -64,7 +65,6 @@ class Statement {
   bool IsBlob(int column) {
     return sqlite3_column_type(statement_, column) == SQLITE_BLOB;
   }  // Ask before Blob().
-  bool IsNull(int column) { return sqlite3_column_type(statement_, column) == SQLITE_NULL; }
   uint64_t Number(int column) { return sqlite3_column_int64(statement_, column); }
 
  private:

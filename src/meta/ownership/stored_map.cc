@@ -12,7 +12,7 @@ ledger::Scan StoredMap::Scan() {
 }
 
 StoredMap StoredMap::In(const ledger::Page& page) {
-  StoredMap stored{.identity = page.identity};
+  StoredMap stored{.identity = page.identity, .fault = page.fault};
   for (const ledger::Cell& cell : page.cells) {
     if (cell.key == keys::kMap) stored.cell = cell;
     if (cell.key == keys::kMapStamp) stored.stamp = cell;
@@ -30,7 +30,7 @@ bool StoredMap::IsACopy() const {
 }
 
 std::string StoredMap::FaultFor(uint64_t pool_id) const {
-  if (absent()) return "the ledger is empty";
+  if (absent()) return fault.empty() ? "the ledger is empty" : fault;
   if (!map) return "the pool's map in the ledger is damaged";
   if (map->pool_id() != pool_id)
     return fmt::format("the ledger is that of the pool {:016x}, and not of {:016x}", map->pool_id(), pool_id);

@@ -30,6 +30,7 @@ struct StoredMap {
   ledger::Cell cell = {keys::kMap};
   ledger::Cell stamp = {keys::kMapStamp};
   ledger::Identity identity = {};
+  std::string fault = {};  // As in the page.
 };
 
 }  // namespace rangewell::meta
