@@ -7,6 +7,8 @@ image:
 # A Secret of your own, with the keys secret, ca.pem, cert.pem and key.pem. Without one, the chart makes them.
 # That reads the cluster, so `helm template` and Argo CD need this.
 existingSecret: ""
+# The pool's id, in 16 hexadecimal digits, if its secret has no line `pool ID`. The chart's own has one, unless an earlier chart made it.
+poolId: ""
 clusterDomain: cluster.local
 
 # Nodes, meta servers and etcd all get this class, so that the kubelet evicts other pods first.

@@ -21,8 +21,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Some keys have no meta server."}
 
+      - alert: RangewellPoolHalted
+        expr: rangewell_meta_halted == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A meta server cannot trust its ledger. `rangewell status` says why, and `rangewell recover` mends it."}
+
+      - alert: RangewellUnprovedReplicas
+        expr: max by (job) (rangewell_meta_unproved_nodes) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A node or a drive stays out, until `rangewell recover` is told to keep or drop its replicas."}
+
       - alert: RangewellLedgerUnreachable
-        expr: rangewell_meta_confirmed == 0
+        expr: rangewell_meta_confirmed == 0 unless rangewell_meta_halted == 1
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A meta server cannot write to the ledger."}

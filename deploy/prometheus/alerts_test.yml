@@ -40,6 +40,30 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'rangewell_meta_halted{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_meta_halted{job="rangewell-well"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellPoolHalted
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "A meta server cannot trust its ledger. `rangewell status` says why, and `rangewell recover` mends it."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_unproved_nodes{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_meta_unproved_nodes{job="rangewell-well"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellUnprovedReplicas
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "A node or a drive stays out, until `rangewell recover` is told to keep or drop its replicas."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_confirmed{job="rangewell-halted"}', values: 0x90}
+      - {series: 'rangewell_meta_halted{job="rangewell-halted"}', values: 1x90}
       - {series: 'rangewell_meta_confirmed{job="rangewell-ill"}', values: 0x90}
       - {series: 'rangewell_meta_confirmed{job="rangewell-well"}', values: 1x90}
     alert_rule_test:

@@ -1,4 +1,4 @@
-{{/* These take (list $ ROLE), where ROLE is node, meta or etcd, or for labels custodian. */}}
+{{/* These take (list $ ROLE), where ROLE is node, meta or etcd, or for labels custodian or init. */}}
 
 {{- define "rangewell.labels" -}}
 {app.kubernetes.io/name: rangewell, app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}, app.kubernetes.io/component: {{ last . }}}
@@ -40,6 +40,20 @@ volumes:
 
 {{- define "rangewell.pool" -}}
 {{ include "rangewell.members" (list $ "meta") | replace " " (printf ":%v," .Values.meta.port) }}:{{ .Values.meta.port }}
+{{- end }}
+
+{{- define "rangewell.variables" -}}
+- {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
+- {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
+- {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
+{{- with .Values.poolId }}
+- {name: RANGEWELL_POOL_ID, value: {{ quote . }}}
+{{- end }}
+{{- end }}
+
+{{- define "rangewell.ledgerVariables" -}}
+- {name: RANGEWELL_LEDGER, value: "etcd:{{ include "rangewell.members" (list $ "etcd") | replace " " ":2379," }}:2379"}
+{{ include "rangewell.variables" . }}
 {{- end }}
 
 {{- define "rangewell.image" -}}

@@ -1,4 +1,4 @@
-{{- /* The secret and the authority are made once. Each upgrade issues a new certificate, for the hosts of that day.
+{{- /* The secret, with the pool's id in it, and the authority are made once. Each upgrade issues a new certificate, for the hosts of that day.
 Both Secrets are hooks, so that they are in no revision's manifest: a rollback would undo what operators have changed in them. */}}
 {{- if not .Values.existingSecret }}
 
@@ -30,6 +30,13 @@ Both Secrets are hooks, so that they are in no revision's manifest: a rollback w
   {{- end }}
   {{- $authority = buildCustomCert (get . "tls.crt") (get . "tls.key") }}
 {{- end }}
+{{- $secret := get $kept "secret" | b64dec | default (randBytes 32 | sha256sum) }}
+{{- if not (or .Values.poolId (regexMatch "(?m)^\\s*pool\\s" $secret)) }}
+  {{- if not .Release.IsInstall }}
+    {{- fail "The servers must be told the pool's id, which `rangewell status` shows. Add --set-string poolId=ID, and see CHANGELOG.md." }}
+  {{- end }}
+  {{- $secret = printf "%s\npool %s\n" $secret (randBytes 32 | sha256sum | trunc 16) }}
+{{- end }}
 {{- $key := get $kept "key.pem" | b64dec | default (genPrivateKey "ecdsa") }}
 apiVersion: v1
 kind: Secret
@@ -37,7 +44,7 @@ metadata:
   name: {{ .Release.Name }}-keys
   {{- include "rangewell.outsideRevisions" (list $ 0) | nindent 2 }}
 data:
-  secret: {{ get $kept "secret" | default (randBytes 32 | sha256sum | b64enc) }}
+  secret: {{ b64enc $secret }}
   ca.pem: {{ b64enc $authority.Cert }}
   cert.pem: {{ (genSignedCertWithKey "Rangewell server" $addresses $names 365 $authority $key).Cert | b64enc }}
   key.pem: {{ b64enc $key }}

@@ -62,10 +62,7 @@ spec:
             {{- end }}
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
-            - {name: RANGEWELL_LEDGER, value: "etcd:{{ include "rangewell.members" (list $ "etcd") | replace " " ":2379," }}:2379"}
-            - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
-            - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
-            - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
+            {{- include "rangewell.ledgerVariables" . | nindent 12 }}
           ports:
             - {name: pool, containerPort: {{ .Values.meta.port }}}
             - {name: http, containerPort: {{ .Values.meta.httpPort }}}

@@ -59,9 +59,7 @@ spec:
             - {name: RANGEWELL_POOL, value: "{{ include "rangewell.pool" . }}"}
             - {name: RANGEWELL_MEMORY, value: "{{ $bytes }}"}
             - {name: RANGEWELL_CUSTODIAN, value: "{{ include "rangewell.custodian" . }}"}
-            - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
-            - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
-            - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
+            {{- include "rangewell.variables" . | nindent 12 }}
           ports:
             - {name: pool, containerPort: {{ .Values.node.port }}}
             - {name: http, containerPort: {{ .Values.node.httpPort }}}
