@@ -43,6 +43,9 @@ DEFAULTS = {"memory": "64MiB", "share_memory": True, "overcommit": True}
 """Sharing is what lets a tenant do the most, so pools with a secret are tested with it on. Tests of many tiny
 objects ask for more memory than a laptop has, and never fill it."""
 
+ANY_ID = "0123456789abcdef"
+"""For a server whose pool does not matter."""
+
 _reservations: list[socket.socket] = []
 
 
@@ -123,8 +126,11 @@ class LocalPool:
             env=NATIVE_ENVIRONMENT,
         )
         assert self._up.stdout.readline(), "`rangewell up` failed"
+        if options.get("detach"):
+            self._up.wait(PATIENCE)
         description = json.loads((directory / "cluster.json").read_text())
         self.address: str = description["address"]
+        self.id: str = description.get("pool_id", "")  # An earlier release's `up` writes none.
         self.processes: dict[str, dict] = {process["name"]: process for process in description["processes"]}
         self.custodian: dict = description["custodian"]
         self._keys = {  # Arguments of `connect`.
@@ -160,6 +166,41 @@ class LocalPool:
             for flag, value in pairs
             if flag.startswith("--ledger")
         ]
+
+    def recover(self, *flags: str) -> subprocess.CompletedProcess[bytes]:
+        """Runs `rangewell recover` on the first meta server's ledger, and agrees to its plan."""
+        pairs = itertools.pairwise(self.processes["meta:0"]["argv"])
+        tls = [f"{flag}={value}" for flag, value in pairs if flag in ("--tls-cert", "--tls-key")]
+        return self.run("recover", "--yes", *self.ledger_flags(), *tls, *flags)
+
+    def await_halt(self) -> str:
+        """Gives the reason that a meta server states."""
+
+        def reason() -> str:
+            with self.connect() as client:
+                return client.status()["halted"]
+
+        return eventually(reason, despite=TRANSIENT)
+
+    def await_recovery(self, *flags: str) -> str:
+        """Awaits a halt, and recovers the pool once enough nodes have come. Gives what that printed."""
+        self.await_halt()
+        results = []
+
+        def recovered() -> bool:
+            results.append(self.recover(*flags))
+            print(results[-1].stdout.decode(), results[-1].stderr.decode())
+            return results[-1].returncode == 0
+
+        eventually(recovered)
+        return results[-1].stdout.decode()
+
+    def set_id(self, pool_id: str) -> None:
+        """For the servers' next starts."""
+        self.id = pool_id
+        for name in self.names("meta") + self.names("node"):
+            argv = self.processes[name]["argv"]
+            argv[argv.index("--pool-id") + 1] = pool_id
 
     def names(self, role: str) -> list[str]:
         return [name for name in self.processes if name.startswith(f"{role}:")]

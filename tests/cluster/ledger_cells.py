@@ -46,7 +46,10 @@ def cells(cluster: LocalPool, prefix: bytes | tuple[bytes, ...] = b"") -> list[C
 
 
 def damage(cluster: LocalPool, prefix: bytes, change: Change) -> set[Cell]:
-    """Changes those cells of a SQLite ledger while the only meta server is down, and starts that again."""
+    """Changes those cells of a SQLite ledger while the only meta server is down, and starts that again.
+
+    The file then fails its own checksum, so the pool halts.
+    """
     cluster.kill("meta:0")
     damaged = {key: change(key, value) for key, value in cells(cluster, prefix)}
     assert damaged

@@ -24,7 +24,7 @@ DEPLOY = ROOT / "deploy"
 
 
 class Host:
-    """Runs processes with `tmp_path` in the place of /etc/rangewell, and with a SQLite ledger."""
+    """Runs processes with `tmp_path` in the place of /etc/rangewell, and with a pool in a SQLite ledger."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -32,6 +32,7 @@ class Host:
         self.processes: list[subprocess.Popen] = []
         self.moved: dict[str, str] = defaultdict(free_address)  # From a recipe's addresses to loopback.
         output_of("secret", "-o", folder / "secret")
+        self.pool_id = output_of("init", "--ledger", self.ledger, "--secret-file", folder / "secret")
         output_of("certs", folder, "127.0.0.1")
 
     def localise(self, text: str) -> str:
@@ -51,7 +52,11 @@ class Host:
     def disk_capacity(self, flags: list[str], variables: dict[str, str]) -> float:
         """Of a node that is started with these, and has no pool."""
         http = free_address()
-        addresses = [f"--listen={free_address()}", f"--pool={free_address()}", f"--http={http}"]
+        addresses = [
+            f"--listen={free_address()}",
+            f"--pool={self.pool_id}@{free_address()}",
+            f"--http={http}",
+        ]
         self.start([str(PROGRAM), "node", "--memory=8MiB", *addresses, *flags], variables)
         metrics = eventually(lambda: DIRECT.open(f"http://{http}/metrics").read(), despite=(OSError,))
         return float(metrics.split(b"\nrangewell_node_disk_capacity_bytes ")[1].split()[0])

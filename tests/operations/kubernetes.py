@@ -38,6 +38,9 @@ def rendered(*settings: str) -> dict[str, Manifest]:
 
 
 def pod_spec(role: str, *settings: str) -> Manifest:
+    if role == "init":
+        (job,) = (each for each in rendered(*settings).values() if each["kind"] == "Job")
+        return job["spec"]["template"]["spec"]
     kind = "DaemonSet" if role in ("node", "custodian") else "StatefulSet"
     return rendered(*settings)[f"{kind}/pool-{role}"]["spec"]["template"]["spec"]
 

@@ -17,7 +17,7 @@ import yaml
 from cluster.access.test_taken_names import taken
 from local_pool import DIRECT, PATIENCE, TRANSIENT, eventually, free_address, run_program
 from operations.host import Host
-from operations.kubernetes import CHART, ApiServer, Pod, helm, pod_spec, rendered
+from operations.kubernetes import CHART, ApiServer, Manifest, Pod, helm, pod_spec, rendered
 
 ROLES = "etcd", "meta", "node"
 
@@ -36,7 +36,7 @@ def keys_in(api: ApiServer) -> dict[str, bytes]:
 
 def test_the_chart_passes_its_linter_and_matches_the_schemas() -> None:
     helm("lint", "--strict", CHART, "--set=existingSecret=own")
-    assert len(rendered()) == 10
+    assert len(rendered()) == 11
     for manifest in rendered().values():
         kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
     version = yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"]
@@ -62,10 +62,13 @@ def test_a_nodes_limit_follows_its_memory(memory: str, size: int, limit: str) ->
         "node.disk.size=1Ti",
         "node.disk.paths={/a}",
         "etcd.replicas=2",
+        "poolId=short",
     ],
 )
 def test_a_bad_value_is_refused_by_name(setting: str) -> None:
-    with pytest.raises(RuntimeError, match=setting.split("=")[0].split(".")[1]):
+    with pytest.raises(
+        RuntimeError, match=setting.split("=")[0].removeprefix("node.").removeprefix("etcd.").split(".")[0]
+    ):
         rendered(setting)
 
 
@@ -128,6 +131,39 @@ def test_an_upgrade_keeps_the_keys_and_renews_the_certificate(api: ApiServer, tm
         api.install("--set=etcd.replicas=5")
 
 
+def test_only_an_install_founds_a_pool(api: ApiServer) -> None:
+    path = "apis/batch/v1/namespaces/cache/jobs"
+
+    def jobs() -> list[Manifest]:
+        return [job for job in api.call(path)["items"] if "deletionTimestamp" not in job["metadata"]]
+
+    api.add_host("127.0.0.1")
+    api.install("--set=image.tag=mistyped")
+    api.install()
+    (job,) = jobs()
+    assert "mistyped" not in job["spec"]["template"]["spec"]["containers"][0]["image"]
+    api.call(f"{path}/{job['metadata']['name']}/status", job | {"status": {"succeeded": 1}}, "PUT")
+    for _ in range(2):
+        api.install()
+        assert not jobs()
+
+
+def test_an_upgrade_from_a_chart_without_ids_asks_for_the_pools(api: ApiServer) -> None:
+    path = "api/v1/namespaces/cache/secrets/pool-keys"
+    api.add_host("127.0.0.1")
+    api.install()
+    manifest, secret = api.call(path), keys_in(api)["secret"].split()[0]
+    manifest["data"]["secret"] = base64.b64encode(secret).decode()
+    api.call(path, manifest, "PUT")
+    with pytest.raises(RuntimeError, match="poolId=ID"):
+        api.install()
+    api.install("--set-string=poolId=0123456789012345")
+    assert keys_in(api)["secret"] == secret
+    for role in "meta", "node":
+        (container,) = pod_spec(role, "poolId=0123456789abcdef")["containers"]
+        assert {"name": "RANGEWELL_POOL_ID", "value": "0123456789abcdef"} in container["env"]
+
+
 def test_a_rollback_undoes_no_revocation(api: ApiServer, tmp_path: Path) -> None:
     path = "api/v1/namespaces/cache/secrets/pool-keys"
 
@@ -165,6 +201,7 @@ def test_the_containers_make_a_pool_whose_nodes_drain_themselves(api: ApiServer,
         (host.folder / name).write_bytes(value)
     etcds, metas = ([Pod(host, role, {}, ordinal) for ordinal in range(3)] for role in ("etcd", "meta"))
     nodes = [Pod(host, "node", {"memory": "8MiB"}, RANGEWELL_DOMAIN=f"host{i}") for i in range(3)]
+    assert Pod(host, "init", {}).process.wait(PATIENCE) == 0
     for pod in (*etcds, *metas, *nodes):
         pod.await_probes()
     with host.connect(address := metas[0].addresses["pool"]) as pool:

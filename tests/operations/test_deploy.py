@@ -24,7 +24,6 @@ from operations.host import DEPLOY
 def test_the_systemd_units_start_a_pool(host, monkeypatch, sharing):
     monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
     meta = free_address()
-    output_of("init", "--ledger", host.ledger)
     # The environment outranks the settings files.
     for role, variables in {
         "custodian": {},

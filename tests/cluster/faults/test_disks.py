@@ -18,6 +18,7 @@ import pytest
 
 import rangewell
 from local_pool import (
+    ANY_ID,
     PATIENCE,
     PROGRAM,
     TRANSIENT,
@@ -257,16 +258,21 @@ def test_down_deletes_the_disks_that_up_made_and_no_other_file(disks: Path) -> N
     assert not (cluster.directory / "node-1.disk").exists()
 
 
-def test_another_pools_disks_are_emptied_and_used(start_pool, disks):
+def test_another_pools_disks_are_neither_served_nor_emptied(start_pool, disks):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
     with cluster.connect() as pool:
         objects = fill(cluster, pool, 100)
     cluster.terminate("node:0")
     other = with_disks(start_pool, disks, nodes=1, size="64MiB")
-    assert "they are of another pool" in log_of(other, "node:0")
+    eventually(lambda: cluster.id in log_of(other, "node:0"))
     with other.connect() as pool:
         assert not hits(pool, objects)
-        assert hits(pool, fill(other, pool, 100)) == set(objects)
+        for key in objects:  # Far more than its memory holds.
+            eventually(lambda key=key: [pool.put(key, bytes(MIB))], despite=TRANSIENT)
+    other.kill("node:0")
+    start_again(cluster)
+    with cluster.connect() as pool:
+        assert hits(pool, objects) == set(objects)
 
 
 @pytest.mark.parametrize("fault", ["rotten", "truncated", "swapped"])
@@ -331,7 +337,15 @@ def test_reads_are_right_or_miss_while_the_logs_are_overwritten(start_pool, disk
     ],
 )
 def test_a_node_says_what_is_wrong_with_its_disks(disks, flags, complaint):
-    arguments = ["node", "--pool", free_address(), "--listen", "127.0.0.1:0", "--memory", "16MiB"]
+    arguments = [
+        "node",
+        "--pool",
+        f"{ANY_ID}@{free_address()}",
+        "--listen",
+        "127.0.0.1:0",
+        "--memory",
+        "16MiB",
+    ]
     result = run_program(*arguments, *(flag.format(disks) for flag in flags))
     assert result.returncode != 0 and complaint in result.stderr.decode()
 

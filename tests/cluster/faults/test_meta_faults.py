@@ -112,7 +112,15 @@ def test_meta_servers_join_and_leave(start_pool, ledger):
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{reservation.getsockname()[1]}"
-        argv = [first["argv"][0], "meta", "--listen", address, *cluster.ledger_flags()]
+        argv = [
+            first["argv"][0],
+            "meta",
+            "--listen",
+            address,
+            "--pool-id",
+            cluster.id,
+            *cluster.ledger_flags(),
+        ]
         cluster.processes["meta:1"] = {"listen": address, "argv": argv}
         cluster.restart("meta:1")
         eventually(lambda: shards_owned(cluster, "meta:1"))
@@ -198,11 +206,12 @@ def test_a_move_to_a_stale_copy_of_the_ledger_costs_nothing_and_can_be_made_agai
     cluster.await_ready()
     cluster.terminate("meta:0")
     start_on(new)
+    assert "a copy" in cluster.await_recovery()
     assert_readable_again(cluster, objects)
-    assert "behind the nodes" in (cluster.directory / "meta-0.log").read_text()
 
     copy()
     start_on(new)
+    cluster.await_recovery()
     assert_readable_again(cluster, objects)
 
 
@@ -213,13 +222,12 @@ def test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger(start_pool, l
         assert reader.read("k") == b"old"
         old_pool = reader.status(PATIENCE)["pool_id"]
 
-        # Meta servers keep a SQLite file open, but run on while etcd is replaced under them.
         stopped = cluster.names("etcd") or cluster.names("meta")
         cluster.kill(*stopped)
         shutil.rmtree(cluster.directory / "rangewell-ledger")
         (cluster.directory / "rangewell-ledger").mkdir()
         cluster.restart(*stopped)
-        outlast_confirmations()
+        cluster.await_recovery()
 
         assert eventually(lambda: writer.put("other", b"x"), despite=TRANSIENT)
         assert not writer.put("k", b"new", timeout=PATIENCE)
@@ -246,9 +254,10 @@ def test_a_restored_ledger_brings_back_no_old_data(start_pool, tmp_path, declare
     cluster.kill(*metas)
     shutil.rmtree(folder)
     shutil.copytree(tmp_path / "backup", folder)
+    cluster.restart(*metas)
+    cluster.await_recovery()
     if declared:
         assert run_program("init", "--replace", *cluster.ledger_flags("--tls")).returncode == 0
-    cluster.restart(*metas)
     with cluster.connect() as pool:
         if not declared:  # It is then a ledger that has lost writes, and the nodes know better.
             assert eventually(lambda: pool.read("k"), despite=TRANSIENT) == b"new"
@@ -323,7 +332,7 @@ def test_an_overruled_flag_stays_overruled_when_its_server_is_the_first_into_a_w
     cluster.kill(*members, "meta:1")
     shutil.rmtree(cluster.directory / "rangewell-ledger")
     cluster.restart(*members)
-    eventually(lambda: "the ledger was wiped" in (cluster.directory / "meta-0.log").read_text())
+    cluster.await_recovery()
     assert replicas_with(cluster, metas=1) == 2
 
 

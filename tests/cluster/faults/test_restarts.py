@@ -203,17 +203,6 @@ def test_a_start_that_fails_leaves_the_memory_for_the_next(start_pool: StartPool
     assert_readable(cluster, objects)
 
 
-def test_a_node_that_is_given_another_pool_joins_it_empty(start_pool: StartPool) -> None:
-    cluster, other = start_pool(**ONE_NODE), start_pool(**ONE_NODE)
-    fill(cluster)
-    cluster.terminate(NODE)
-    set_flag(cluster, "--pool", other.address)
-    start(cluster)
-    other.await_ready(nodes=2)
-    assert "of another pool" in logs(cluster)[NODE]
-    assert metric(cluster, "replicas") == 0
-
-
 def test_kept_memory_does_not_give_a_live_pools_id_to_a_new_pool(
     start_pool: StartPool, tmp_path: Path
 ) -> None:
@@ -223,7 +212,8 @@ def test_kept_memory_does_not_give_a_live_pools_id_to_a_new_pool(
         own_id = pool.status()["pool_id"]
     other.kill("meta:0", *other.names("node"))
     argv = other.processes["meta:0"]["argv"]
-    argv[argv.index("--ledger") + 1] = f"sqlite:{tmp_path / 'empty.db'}"
+    ledger = argv[argv.index("--ledger") + 1] = f"sqlite:{tmp_path / 'empty.db'}"
+    other.set_id(run_program("init", "--ledger", ledger, check=True).stdout.decode().strip())
     cluster.terminate(NODE)
     set_flag(cluster, "--pool", other.address)
     cluster.restart(NODE)

@@ -1,5 +1,6 @@
 """Today's servers start on the ledgers and disks that earlier releases left. Each sample has a README."""
 
+import contextlib
 import gzip
 import shutil
 import struct
@@ -10,6 +11,7 @@ import pytest
 
 from cluster.faults.test_disks import disks  # noqa: F401
 from cluster.ledger_cells import sqlite_file
+from cluster.secured import output_of
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
 StartPool = Callable[..., LocalPool]
@@ -33,6 +35,7 @@ def start_on(start_pool: StartPool, name: str, folder: Path) -> LocalPool:
             file.seek(offset)
             file.write(block)
     cluster.processes["node:0"]["argv"] += ["--disk", str(folder), "--disk-size", "16MiB"]
+    cluster.set_id(output_of("pool-id", f"--ledger=sqlite:{ledger}"))
     cluster.restart("meta:0", "node:0")
     return cluster
 
@@ -63,9 +66,8 @@ def test_a_disk_that_was_held_is_served_only_when_the_operator_says(
     disks: Path,  # noqa: F811
 ) -> None:
     cluster = start_on(start_pool, "af5ea743/held", disks)
-    cluster.await_ready()
-    with cluster.connect() as pool:
-        assert not any(eventually(lambda: pool.stat_many(ON_DISK, timeout=PATIENCE), despite=TRANSIENT))
-        eventually(lambda: b"forgotten" in cluster.run("forget", "witnesses", "--yes").stdout)
-        eventually(lambda: all(pool.stat_many(ON_DISK, timeout=PATIENCE)), despite=TRANSIENT)
+    eventually(lambda: b"11 replicas" in cluster.recover().stdout)
+    with cluster.connect() as pool, contextlib.suppress(*TRANSIENT):
+        assert not any(pool.stat_many(ON_DISK))
+    assert cluster.recover("--keep-unproved").returncode == 0
     assert_whole(cluster, ON_DISK)

@@ -41,10 +41,10 @@ def test_puts_resume_after_a_sqlite_ledger_could_not_be_looked_at(cluster: Local
         eventually(lambda: [pool.put("after", b"x")], despite=TRANSIENT)
 
 
-def test_a_server_whose_ledger_was_deleted_asks_for_a_restart(cluster: LocalPool) -> None:
+def test_a_server_whose_ledger_was_deleted_asks_for_recovery_and_no_restart(cluster: LocalPool) -> None:
     ledger_of(cluster).unlink()
-    eventually(lambda: "deleted or replaced" in cluster.get("meta:0", "/healthz")[1])
-    assert cluster.get("meta:0", "/healthz")[0] == 503
+    eventually(lambda: "rangewell recover" in cluster.get("meta:0", "/readyz")[1])
+    assert cluster.get("meta:0", "/healthz")[0] == 200
 
 
 class FullPipe:

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 import rangewell
+from cluster.secured import output_of
 from cluster.workload import fill
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
@@ -72,6 +73,7 @@ def test_a_client_stays_with_its_pool_while_that_is_down(start_pool, stop):
         theirs.kill("meta:0", "node:0")  # Mending its ledger ends the doubt.
         argv, own_argv = theirs.processes["meta:0"]["argv"], ours.processes["meta:0"]["argv"]
         argv[argv.index("--ledger") + 1] = own_argv[own_argv.index("--ledger") + 1]
+        theirs.set_id(ours.id)
         theirs.restart("meta:0")
         assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]
 
@@ -81,7 +83,7 @@ def test_a_client_follows_its_servers_to_a_pool_in_another_ledger(start_pool):
     with cluster.connect() as pool:
         cluster.kill("meta:0", "node:0")
         ledger = f"sqlite:{cluster.directory}/other.db"
-        assert cluster.run("init", "--just-created", "--ledger", ledger).returncode == 0
+        cluster.set_id(output_of("init", "--ledger", ledger))
         argv = cluster.processes["meta:0"]["argv"]
         argv[argv.index("--ledger") + 1] = ledger
         cluster.restart("meta:0", "node:0")
@@ -99,6 +101,7 @@ def test_a_server_that_comes_back_in_another_pool_serves_none_of_its_old_clients
         ours.kill("meta:1")
         argv, other_argv = ours.processes["meta:1"]["argv"], theirs.processes["meta:0"]["argv"]
         argv[argv.index("--ledger") + 1] = other_argv[other_argv.index("--ledger") + 1]
+        ours.set_id(theirs.id)
         ours.restart("meta:1")
         eventually(
             lambda: sum(meta["shards"] > 0 for meta in other.status()["metas"]) == 2, despite=TRANSIENT
@@ -125,6 +128,7 @@ def test_a_standby_mirrors_nothing_of_an_owner_that_comes_back_in_another_pool(s
         ledger.execute("BEGIN IMMEDIATE")  # So the standby cannot expel the owner, and goes on calling it.
         ours.kill("meta:1")
         argv[flag] = other_argv[other_argv.index("--ledger") + 1]
+        ours.set_id(theirs.id)
         ours.restart("meta:1")
         eventually(
             lambda: sum(meta["shards"] > 0 for meta in other.status()["metas"]) == 2, despite=TRANSIENT
@@ -169,7 +173,8 @@ def test_a_client_does_not_go_over_to_a_pool_at_a_former_members_address(
         path = Path(ledger.removeprefix("sqlite:"))
         for file in list(path.parent.glob(f"{path.name}*")):
             file.rename(file.with_name(f"own-{file.name}"))
-        assert cluster.run("init", "--just-created", "--ledger", ledger).returncode == 0
+        own_id = cluster.id
+        cluster.set_id(output_of("init", "--ledger", ledger))
         cluster.restart("meta:1")
         change("node:0", "--pool", address := cluster.processes["meta:1"]["listen"])
         cluster.add_node("node:1")
@@ -181,5 +186,6 @@ def test_a_client_does_not_go_over_to_a_pool_at_a_former_members_address(
 
         change("meta:0", "--ledger", f"sqlite:{path.with_name(f'own-{path.name}')}")
         change("node:0", "--pool", cluster.processes["meta:0"]["listen"])
+        cluster.set_id(own_id)
         cluster.restart("meta:0", "node:0")
         assert eventually(lambda: pool.stat_many(["k"]), despite=TRANSIENT) == [None]

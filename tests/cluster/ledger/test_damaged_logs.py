@@ -1,4 +1,4 @@
-"""A shard's log that its checksums cannot mend is repaired from the nodes' marks."""
+"""Damage to a shard's log halts the pool, and `rangewell recover` then loses and revives nothing."""
 
 import shutil
 from collections.abc import Callable
@@ -22,7 +22,7 @@ from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
 StartPool = Callable[..., LocalPool]
 
-COMPLAINT = "are being repaired"
+COMPLAINT = "the pool is halted"
 
 
 def two_bits(key: bytes, value: bytes) -> Cell:
@@ -50,6 +50,7 @@ def test_a_damaged_log_costs_no_object(start_pool: StartPool, what: str) -> None
     cluster = start_pool(metas=1)
     objects, heads = fill(cluster), dict(cells(cluster, HEADS)).keys()
     damaged = damage(cluster, *DAMAGE[what])
+    cluster.await_recovery()
     assert_readable_again(cluster, objects)
     with cluster.connect() as pool:
         assert not pool.put("k0", b"other", timeout=PATIENCE)
@@ -69,10 +70,11 @@ def test_a_damaged_log_costs_no_object_of_a_holder_that_is_away(start_pool: Star
     [holder] = holders(cluster, objects)["k0"]
     cluster.pause(holder)
     damage(cluster, HEADS, two_bits)
-    eventually(lambda: COMPLAINT in meta_log(cluster))
+    cluster.await_recovery("--keep-unproved")
     with cluster.connect() as pool:
         await_miss(pool, "k0")
     cluster.resume(holder)
+    eventually(lambda: b"Done" in cluster.recover("--keep-unproved").stdout)
     cluster.await_page(holder, "/readyz")
     cluster.await_ready()
     assert_readable_again(cluster, objects)
@@ -85,7 +87,14 @@ def test_a_damaged_log_brings_back_nothing_that_was_removed(start_pool: StartPoo
     shutil.rmtree(sqlite_file(cluster).parent)
     sqlite_file(cluster).parent.mkdir()
     # One shard, so that the tombstones overflow its head.
-    cluster.run("init", "--just-created", "--shards=1", f"--ledger=sqlite:{sqlite_file(cluster)}", check=True)
+    cluster.run(
+        "init",
+        "--just-created",
+        f"--pool-id={cluster.id}",
+        "--shards=1",
+        f"--ledger=sqlite:{sqlite_file(cluster)}",
+        check=True,
+    )
     cluster.restart(*cluster.processes)
     cluster.await_ready()
     kept, removed = fill(cluster, count=4, replicas=3), fill(cluster, count=40, prefix="removed", replicas=3)
@@ -95,6 +104,7 @@ def test_a_damaged_log_brings_back_nothing_that_was_removed(start_pool: StartPoo
 
     damage(cluster, prefix, two_bits)
     cluster.resume("node:0")
+    cluster.await_recovery("--drop-unproved")
     cluster.await_ready()
     with cluster.connect() as pool:
         for key in removed:
@@ -105,7 +115,7 @@ def test_a_damaged_log_brings_back_nothing_that_was_removed(start_pool: StartPoo
 
 @pytest.mark.parametrize("where", ["its folder", "its shard", "its shard, which becomes another's"])
 def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool: StartPool, where: str) -> None:
-    """Unlike an UPDATE, that leaves the row out of order in SQLite's tree. Both tables are hit."""
+    """Unlike an UPDATE, that leaves the row out of order in SQLite's tree."""
     cluster = start_pool(metas=1)
     objects = {f"item{i:04}": b"%d" % i for i in range(2000)}
     with cluster.connect() as pool:
@@ -114,7 +124,7 @@ def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool: StartPool
     checkpoint(cluster)
     heads = cells(cluster, HEADS)
     data = sqlite_file(cluster).read_bytes()
-    key, value = next(head for head in heads[1:-8] if data.count(b"".join(head)) >= 2)
+    key, value = next(head for head in heads[1:-8] if b"".join(head) in data)
     damaged = {
         "its folder": flipped(key, len(HEADS) - 2, 1),
         "its shard": flipped(key, -1, 0x40),
@@ -122,6 +132,7 @@ def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool: StartPool
     sqlite_file(cluster).write_bytes(data.replace(key + value, damaged + value))
 
     cluster.restart("meta:0")
+    cluster.await_recovery()
     assert_readable_again(cluster, objects)
     with cluster.connect() as pool:
         for name in objects:

@@ -31,6 +31,7 @@ def test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object(start_pool):
     path.write_bytes(data)
 
     cluster.restart("meta:0")
+    cluster.await_recovery()
     with eventually(cluster.connect, despite=TRANSIENT) as pool:
         found = eventually(lambda: pool.stat_many(keys, PATIENCE), despite=TRANSIENT)
     assert all(found)
@@ -46,5 +47,6 @@ def test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged(start_poo
     path.write_bytes(flipped(path.read_bytes(), SCHEMA, 1))
 
     cluster.restart("meta:0")
+    cluster.await_recovery()
     with eventually(cluster.connect, despite=TRANSIENT) as pool:
         assert all(eventually(lambda: pool.stat_many(list(objects), PATIENCE), despite=TRANSIENT))

@@ -7,44 +7,23 @@ import contextlib
 import shutil
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 import rangewell
-from cluster.workload import Objects, assert_readable, await_miss, fill, outlast_confirmations
-from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, TRANSIENT, LocalPool, eventually, run_program
-
-StartPool = Callable[..., LocalPool]
+from cluster.ledger.mishaps import StartPool, option, set_option, volume, wipe
+from cluster.secured import output_of
+from cluster.workload import Objects, assert_readable, await_miss, fill
+from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, TRANSIENT, LocalPool, eventually
 
 OVER_A_LEASE = 12
 OVER_A_NEW_POOLS_WAIT = 20
 PAUSE = 7  # Long enough for a server to judge its ledger, and too short for a node to be given up.
 
 
-def volume(cluster: LocalPool) -> Path:
-    return cluster.directory / "rangewell-ledger"
-
-
-def option(cluster: LocalPool, name: str, flag: str) -> str:
-    argv = cluster.processes[name]["argv"]
-    return argv[argv.index(flag) + 1]
-
-
-def set_option(cluster: LocalPool, name: str, flag: str, value: str) -> None:
-    argv = cluster.processes[name]["argv"]
-    argv[argv.index(flag) + 1] = value
-
-
 def init(cluster: LocalPool, *flags: str) -> None:
-    result = run_program("init", *cluster.ledger_flags("--tls"), *flags)
-    assert result.returncode == 0, result.stderr
-
-
-def wipe(cluster: LocalPool) -> None:
-    shutil.rmtree(volume(cluster))
-    volume(cluster).mkdir()
+    cluster.set_id(output_of("init", *cluster.ledger_flags("--tls"), *flags))
 
 
 def connect(cluster: LocalPool) -> rangewell.Pool:
@@ -92,12 +71,11 @@ def test_objects_survive_a_wiped_ledger(start_pool: StartPool, ledger: str) -> N
     objects, removed = fill(cluster), fill(cluster, count=4, prefix="removed")
     with cluster.connect() as pool:
         assert all(pool.remove(key, timeout=PATIENCE) for key in removed)
-    # Meta servers keep a SQLite file open, but run on while etcd is replaced under them.
     stopped = cluster.names("etcd") or cluster.names("meta")
     cluster.kill(*stopped)
     wipe(cluster)
     cluster.restart(*stopped)
-    outlast_confirmations()
+    cluster.await_recovery()
 
     with connect(cluster) as pool:
         put(pool, "later", b"data")  # Until then, answers could rest on what was known before the wipe.
@@ -183,7 +161,9 @@ def test_a_node_of_another_pool_does_not_end_this_one(start_pool: StartPool, tmp
     wipe(other)
     there, path = on_another_host(volume(other), volume(cluster)), option(cluster, "meta:0", "--ledger")
     subprocess.run(
-        [*there, PROGRAM, "init", "--just-created", "--ledger", path], env=NATIVE_ENVIRONMENT, check=True
+        [*there, PROGRAM, "init", "--just-created", "--pool-id", other.id, "--ledger", path],
+        env=NATIVE_ENVIRONMENT,
+        check=True,
     )
     set_option(other, "meta:0", "--ledger", path)
     other.processes["meta:0"]["argv"][:0] = there
@@ -210,6 +190,7 @@ def test_an_old_backup_at_a_new_path_serves_nothing_that_was_removed(
     volume(cluster).rename(tmp_path / "backup")
     volume(cluster).mkdir()
     cluster.restart("meta:0")
+    cluster.await_recovery("--keep-unproved")  # The sleeper does not answer, and so stays out.
     with connect(cluster) as pool:
         eventually(lambda: [pool.remove("k0", timeout=PATIENCE)], despite=TRANSIENT)
         assert put(pool, "k0", b"new")
@@ -272,9 +253,11 @@ def test_a_change_after_a_restore_outranks_what_a_sleeper_has_from_the_forgotten
     shutil.rmtree(volume(cluster))
     shutil.copytree(tmp_path / "backup", volume(cluster))
     cluster.restart("meta:0", "node:1", "node:2")
+    cluster.await_recovery()
     with connect(cluster) as pool:
         assert pool.put("put", b"new", timeout=PATIENCE)
         pool.remove("removed", timeout=PATIENCE)
     cluster.resume("node:0")
+    eventually(lambda: b"Done" in cluster.recover("--keep-unproved").stdout)
     cluster.await_ready()
     assert answers(cluster, {"put": b"", "removed": b""}) == {"put": b"new", "removed": None}

@@ -8,10 +8,10 @@ import rangewell
 from cluster.workload import fill
 from local_pool import TRANSIENT, eventually
 
-NEW_POOL_AND_MORE = 20  # A new pool serves after 13 s.
+NEW_POOL_AND_MORE = 20
 
 
-def test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger(start_pool):
+def test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger_and_it_is_recovered(start_pool):
     cluster = start_pool()
     fill(cluster, count=1)
     old, new = cluster.directory / "rangewell-ledger/ledger.db", cluster.directory / "moved.db"
@@ -34,6 +34,7 @@ def test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger(start
     time.sleep(5)
     cluster.terminate("meta:0")
     move("meta:0")
+    cluster.await_recovery()
 
     until, read = time.monotonic() + NEW_POOL_AND_MORE, False
     while not read and time.monotonic() < until:

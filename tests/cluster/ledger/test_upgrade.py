@@ -12,6 +12,7 @@ from pathlib import Path
 
 from cluster.full_etcd import call
 from cluster.ledger_cells import cells, cells_in, sqlite_file
+from cluster.secured import output_of
 from cluster.workload import assert_readable, fill, holders
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
@@ -37,6 +38,7 @@ def restart_on_the_old_ledger(cluster: LocalPool) -> None:
     for meta in cluster.names("meta"):
         argv = cluster.processes[meta]["argv"]
         del argv[argv.index("--ledger") + 2 :]
+    cluster.set_id(output_of("pool-id", *cluster.ledger_flags("--tls")))
     cluster.restart(*servers)
 
 

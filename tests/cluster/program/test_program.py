@@ -250,4 +250,4 @@ def test_a_server_whose_trouble_may_pass_does_not_blame_its_settings(tmp_path):
     assert run_program("init", ledger).returncode == DONE
     with contextlib.closing(sqlite3.connect(tmp_path / "ledger.db", isolation_level=None)) as writer:
         writer.execute("BEGIN IMMEDIATE")
-        assert run_program("meta", "--listen=127.0.0.1:0", ledger).returncode == FAILURE
+        assert run_program("init", "--replace", "--timeout=1", ledger).returncode == FAILURE
