@@ -14,7 +14,17 @@ from prometheus_client.parser import text_string_to_metric_families
 import rangewell
 from cluster.faults.test_damage import DATA, flip_a_bit
 from cluster.workload import fill
-from local_pool import DIRECT, PATIENCE, ROOT, LocalPool, contents, eventually, free_address, run_program
+from local_pool import (
+    ANY_ID,
+    DIRECT,
+    PATIENCE,
+    ROOT,
+    LocalPool,
+    contents,
+    eventually,
+    free_address,
+    run_program,
+)
 
 RULES = ROOT / "deploy" / "prometheus"
 
@@ -196,6 +206,6 @@ def test_idle_and_malformed_visitors_do_not_fail_a_health_check(shared_pool):
 def test_a_taken_http_address_is_named(shared_pool):
     taken = shared_pool.processes["node:0"]["http"]
     result = run_program(
-        "node", "--listen=127.0.0.1:0", "--pool=127.0.0.1:1", "--memory=8MiB", "--http", taken
+        "node", "--listen=127.0.0.1:0", f"--pool={ANY_ID}@127.0.0.1:1", "--memory=8MiB", "--http", taken
     )
     assert result.returncode == 3 and taken.encode() in result.stderr

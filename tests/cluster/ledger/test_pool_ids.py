@@ -23,6 +23,7 @@ from cluster.ledger.mishaps import (
 from cluster.secured import output_of
 from cluster.workload import assert_readable, assert_readable_again, await_miss, fill
 from local_pool import (
+    ANY_ID,
     NATIVE_ENVIRONMENT,
     PATIENCE,
     TRANSIENT,
@@ -31,8 +32,6 @@ from local_pool import (
     free_address,
     run_program,
 )
-
-ANOTHER = "0123456789abcdef"
 
 
 def refusal(*arguments: object) -> str:
@@ -52,7 +51,7 @@ def test_init_prints_the_id_and_can_be_run_again_with_it(tmp_path: Path) -> None
     assert re.fullmatch("[0-9a-f]{16}", pool_id)
     assert output_of("init", ledger, f"--pool-id={pool_id}") == pool_id
     assert pool_id in refusal("init", ledger)
-    assert pool_id in refusal("init", ledger, f"--pool-id={ANOTHER}")
+    assert pool_id in refusal("init", ledger, f"--pool-id={ANY_ID}")
     assert output_of("pool-id", ledger) == pool_id
 
 
@@ -75,11 +74,11 @@ def test_two_settings_that_disagree_are_refused_with_both_ids() -> None:
     message = refusal(
         "node",
         f"--pool={'a' * 16}@{free_address()}",
-        f"--pool-id={ANOTHER}",
+        f"--pool-id={ANY_ID}",
         "--memory=8MiB",
         "--listen=127.0.0.1:0",
     )
-    assert "a" * 16 in message and ANOTHER in message
+    assert "a" * 16 in message and ANY_ID in message
 
 
 def test_a_node_takes_the_id_from_its_pools_address(start_pool: StartPool) -> None:
@@ -107,10 +106,10 @@ def test_a_secret_and_its_tokens_carry_the_id(start_pool: StartPool, tmp_path: P
     token = output_of("token", "*", f"--secret-file={secret}")
     with rangewell.connect(cluster.address, token=token, timeout=PATIENCE) as pool:
         assert pool.status(PATIENCE)["pool_id"] == pool_id
-    with pytest.raises(ValueError, match=f"{ANOTHER}.*{pool_id}"):
-        rangewell.connect(f"{ANOTHER}@{cluster.address}", token=token)
-    secret.write_text(secret.read_text().replace(pool_id, ANOTHER))
-    with pytest.raises(ValueError, match=f"{pool_id}, not {ANOTHER}"):
+    with pytest.raises(ValueError, match=f"{ANY_ID}.*{pool_id}"):
+        rangewell.connect(f"{ANY_ID}@{cluster.address}", token=token)
+    secret.write_text(secret.read_text().replace(pool_id, ANY_ID))
+    with pytest.raises(ValueError, match=f"{pool_id}, not {ANY_ID}"):
         rangewell.connect(cluster.address, token=output_of("token", "*", f"--secret-file={secret}"))
 
 
@@ -137,14 +136,14 @@ def test_a_node_refuses_another_pools_kept_memory_and_leaves_it_kept(
     cluster = start_pool(disk_size="16MiB", **ONE_OF_EACH)
     objects = fill(cluster)
     cluster.terminate(NODE)
-    argv = [ANOTHER if word == cluster.id else word for word in cluster.processes[NODE]["argv"]]
+    argv = [ANY_ID if word == cluster.id else word for word in cluster.processes[NODE]["argv"]]
     if not names_custodian:
         del argv[argv.index("--custodian") : argv.index("--custodian") + 2]
     for _ in range(2):
         result = subprocess.run(
             argv, capture_output=True, text=True, env=NATIVE_ENVIRONMENT, timeout=PATIENCE
         )
-        assert result.returncode == BAD_INPUT and f"{cluster.id}, and not of {ANOTHER}" in result.stderr
+        assert result.returncode == BAD_INPUT and f"{cluster.id}, and not of {ANY_ID}" in result.stderr
     cluster.restart(NODE)
     cluster.await_ready()
     assert_readable_again(cluster, objects)

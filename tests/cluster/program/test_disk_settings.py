@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 
 import pytest
 
-from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, eventually, free_address
+from local_pool import ANY_ID, NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, eventually, free_address
 
 BAD_INPUT = 2
 
@@ -19,7 +19,7 @@ def status_of_node(request, tmp_path) -> Iterator[Callable[..., int | None]]:
     def start(*flags: str, **settings: str) -> int | None:
         pool, log = free_address(), tmp_path / "log"
         given = {name.replace("_", "-"): value for name, value in settings.items()}
-        lines = {"listen": "127.0.0.1:0", "pool": pool, "memory": "16MiB"} | (
+        lines = {"listen": "127.0.0.1:0", "pool": f"{ANY_ID}@{pool}", "memory": "16MiB"} | (
             given if source == "file" else {}
         )
         (tmp_path / "conf").write_text("".join(f"{name} = {value}\n" for name, value in lines.items()))

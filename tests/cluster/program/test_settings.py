@@ -8,7 +8,7 @@ import pytest
 import rangewell
 from cluster.raw_peer import PROTOCOL, RawPeer, greeting
 from cluster.secured import logs, output_of, serving
-from local_pool import NATIVE_ENVIRONMENT, PROGRAM, eventually, run_program
+from local_pool import ANY_ID, NATIVE_ENVIRONMENT, PROGRAM, eventually, run_program
 
 
 @contextlib.contextmanager
@@ -26,7 +26,7 @@ def test_flags_then_the_environment_then_the_file(tmp_path):
     config, log = tmp_path / "node.conf", tmp_path / "log"
     config.write_text(
         "# A comment\nlisten = 127.0.0.1:0\nadvertise = from-file:1  # Another\nmemory = 16MiB\n"
-        "threads = 1\npool = 127.0.0.1:1,127.0.0.1:2\n"
+        f"threads = 1\npool = 127.0.0.1:1,127.0.0.1:2\npool-id = {ANY_ID}\n"
     )
     environment = {"RANGEWELL_MEMORY": "32MiB", "RANGEWELL_THREADS": "2", "RANGEWELL_MEMROY": "1"}
     with running(log, "node", "--config", config, "--threads=3", **environment):
@@ -92,7 +92,7 @@ def test_a_secret_lets_a_server_listen_beyond_loopback(tmp_path):
     log = tmp_path / "log"
     arguments = ["meta", "--listen=0.0.0.0:0", "--advertise=here:1", f"--ledger=sqlite:{tmp_path}/ledger"]
     assert b"--secret-file" in run_program(*arguments).stderr
-    with running(log, *arguments, RANGEWELL_SECRET=output_of("secret")):
+    with running(log, *arguments, RANGEWELL_SECRET=output_of("secret"), RANGEWELL_POOL_ID=ANY_ID):
         eventually(lambda: "meta server on here:1" in log.read_text())
 
 
@@ -118,5 +118,7 @@ def test_a_dialer_names_both_versions(tmp_path, with_token):
     with serving(speak_the_future) as address:
         with pytest.raises(rangewell.Unavailable, match=complaint):
             rangewell.connect(address, token=token, timeout=2)
-        with running(log, "node", "--listen=127.0.0.1:0", "--memory=16MiB", f"--pool={address}", **secret):
+        with running(
+            log, "node", "--listen=127.0.0.1:0", "--memory=16MiB", f"--pool={ANY_ID}@{address}", **secret
+        ):
             eventually(lambda: complaint in log.read_text())
