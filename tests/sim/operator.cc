@@ -35,8 +35,8 @@ void Operator::Choose(const RecoveryPlan& plan) {
       harmless.push_back(node.address);
   }
   const bool keep = !harmless.empty();
-  Recover(keep ? RecoveryOptions::kKeep : RecoveryOptions::kDrop, keep ? harmless : plan.unproved, /*operators_word=*/true,
-          [this](const Result<RecoveryPlan>&) { LookSoon(); });
+  Recover(keep ? RecoveryOptions::kKeep : RecoveryOptions::kDrop, keep ? harmless : plan.unproved,
+          /*operators_word=*/true, [this](const Result<RecoveryPlan>&) { LookSoon(); });
 }
 
 bool Operator::HasOnlyCurrentVersions(Program& node) {
@@ -53,7 +53,11 @@ bool Operator::HasOnlyCurrentVersions(Program& node) {
 
 void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string> only, bool operators_word,
                        const std::function<void(Result<RecoveryPlan>)>& done) {
-  RecoveryOptions options{.pool_id = Pool::kId, .servers = {}, .unproved = order, .only = std::move(only), .leases_only = !operators_word};
+  RecoveryOptions options{.pool_id = Pool::kId,
+                          .servers = {},
+                          .unproved = order,
+                          .only = std::move(only),
+                          .leases_only = !operators_word};
   for (const Program& meta : pool_.metas()) {
     if (meta.process != nullptr) (meta.running() ? options.servers : options.dead).push_back(meta.address);
   }

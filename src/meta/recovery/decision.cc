@@ -58,13 +58,15 @@ wire::PoolMap LatestMap(const Survey& survey, const StoredMap& stored) {
   return latest;
 }
 
-// If nobody remembers the pool it begins at 0 again, so that any node which comes later and does will halt it.
+// If nobody remembers the pool it begins at 0 again, so that any node which comes later and does will halt
+// it.
 wire::PoolMap NextMap(const Survey& survey, const wire::PoolMap& latest, const Proof& proof) {
   const bool nodes_know_best = proof.shards != 0 && proof.generation.number() >= latest.generation().number();
   const uint32_t shards = nodes_know_best ? std::min(proof.shards, kMaxShards) : latest.shards_size();
   wire::Generation generation;
   generation.set_waits(true);
-  if (shards != 0) generation.set_number(std::max(latest.generation().number(), proof.generation.number()) + 1);
+  if (shards != 0)
+    generation.set_number(std::max(latest.generation().number(), proof.generation.number()) + 1);
   for (const wire::ServerRoll& server : survey.servers)
     generation.set_number(std::max(generation.number(), server.next_generation()));
   generation.set_first_kept(std::max(latest.generation().first_kept(), proof.generation.first_kept()));

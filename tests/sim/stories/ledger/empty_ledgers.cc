@@ -368,7 +368,8 @@ TEST_P(EmptyLedger, NorDoesItIfNoNodeHasHeardAndOnlyAPausedServerKnows) {
   sim->Resume(stale);
   sim->RunFor(GetParam() * 8s);
   const Result<meta::RecoveryPlan> refused = sim->Recover();
-  EXPECT_NE(refused.status().message().find(informed.address), std::string::npos) << refused.status().ToString();
+  EXPECT_NE(refused.status().message().find(informed.address), std::string::npos)
+      << refused.status().ToString();
   sim->Resume(informed);
   sim->RunFor(2s);
   Recover();

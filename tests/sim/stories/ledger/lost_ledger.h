@@ -11,8 +11,8 @@ class LostLedger : public Story {
   void Attend() { sim->on_call().Attend(/*patient=*/false); }
 
   bool Halted() {
-    return std::ranges::any_of(sim->metas(),
-                               [](const Program& meta) { return meta.meta && meta.meta->membership().halted(); });
+    return std::ranges::any_of(
+        sim->metas(), [](const Program& meta) { return meta.meta && meta.meta->membership().halted(); });
   }
 
   // The node has it in memory or on a drive, and that is neither served nor dropped.

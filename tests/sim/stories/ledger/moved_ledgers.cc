@@ -46,7 +46,12 @@ class MovedLedger : public LostLedger {
   }
 
   bool OldFileServesWithin(Duration span) {
-    return sim->RunUntil([&] { return sim->metas()[1].meta->HasInventory(*QualifiedKey(kNamespace, "k"), sim->nodes()[0].node->traffic().incarnation); }, span);
+    return sim->RunUntil(
+        [&] {
+          return sim->metas()[1].meta->HasInventory(*QualifiedKey(kNamespace, "k"),
+                                                    sim->nodes()[0].node->traffic().incarnation);
+        },
+        span);
   }
 
   // Every answer goes through the checks.

@@ -256,8 +256,7 @@ TEST_P(Unproved, ForgettingTheAbsentAsTheyAreReleasedDropsNone) {
   BeginWithAHolder();
   Slow(sleeper->id(), sim->metas()[0].id(), 100ms);
   RecoverAndKeep();
-  for (int i = 0; i < 200 && !Served(other); ++i, sim->RunFor(20ms))
-    EXPECT_TRUE(sim->Forget("absent").ok());
+  for (int i = 0; i < 200 && !Served(other); ++i, sim->RunFor(20ms)) EXPECT_TRUE(sim->Forget("absent").ok());
   Until([&] { return Served(other); });
 }
 
@@ -339,7 +338,8 @@ TEST_P(Unproved, ANodeThatWasAloneInItsViewIsNotProvedWhileTheWitnessIsSilent) {
   sim->RunFor(3800ms);
   sim->Pause(witness);
   // Only the operator can know that the witness has served since, and does not confirm that none has.
-  const Result<meta::RecoveryPlan> plan = sim->Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/false);
+  const Result<meta::RecoveryPlan> plan =
+      sim->Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/false);
   ASSERT_TRUE(plan.ok());
   EXPECT_EQ(plan->step, meta::RecoveryPlan::kNeedsOrder);
   sim->Resume(witness);
@@ -428,7 +428,8 @@ TEST_P(Unproved, WithASoundLedgerNoNumberOfTakeoversKeepsAnythingOut) {
   EXPECT_FALSE(sim->on_call().IsNeeded());
 }
 
-// A ledger that goes back in place, while every witness is gone, cannot always be seen. To the pool this looks like the story before it.
+// A ledger that goes back in place, while every witness is gone, cannot always be seen. To the pool this
+// looks like the story before it.
 TEST_P(Unproved, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
   Begin({.metas = 1, .shards = 1});
   sim->RunFor(2s);
@@ -457,7 +458,8 @@ TEST_P(Unproved, AFullRollProvesNothingWithoutTheOperatorsWord) {
   sim->ReplaceLedger({});
   for (Program& node : sim->nodes()) sim->Resume(node);
   sim->Start(sim->metas()[0]);
-  const Result<meta::RecoveryPlan> plan = sim->Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/false);
+  const Result<meta::RecoveryPlan> plan =
+      sim->Recover(meta::RecoveryOptions::kAsk, {}, /*operators_word=*/false);
   ASSERT_TRUE(plan.ok());
   EXPECT_EQ(plan->unproved.size(), 4U);
   ExpectHeld(version);

@@ -26,16 +26,21 @@ class WipeInAnOutage : public LostLedger {
     for (const Program& meta : sim->metas()) Slow(sim->ledger().place().id, meta.id(), 100ms);
     sim->RunFor(25s);
     Recover();
-    EXPECT_FALSE(sim->RunUntil([&] { return !holder.node->store().leases().CoverAll(holder.process->Now()); }, 25s));
+    EXPECT_FALSE(
+        sim->RunUntil([&] { return !holder.node->store().leases().CoverAll(holder.process->Now()); }, 25s));
     EXPECT_CODE(Read("k"), kOk);
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(, WipeInAnOutage, testing::Range(1, 5), testing::PrintToStringParamName());
 
-TEST_P(WipeInAnOutage, EndsNoLeaseIfTheMetaServersHaveRunThroughIt) { ExpectLeasesToProve(/*first_server_restarts=*/false); }
+TEST_P(WipeInAnOutage, EndsNoLeaseIfTheMetaServersHaveRunThroughIt) {
+  ExpectLeasesToProve(/*first_server_restarts=*/false);
+}
 
-TEST_P(WipeInAnOutage, NorIfAServerThatHasRestartedSeesItFirst) { ExpectLeasesToProve(/*first_server_restarts=*/true); }
+TEST_P(WipeInAnOutage, NorIfAServerThatHasRestartedSeesItFirst) {
+  ExpectLeasesToProve(/*first_server_restarts=*/true);
+}
 
 }  // namespace
 }  // namespace rangewell::sim

@@ -374,7 +374,8 @@ TEST_P(Witnesses, NothingIsProvedOrDroppedWhenOnlyADiskTellsOfALostRemove) {
   EXPECT_EQ(ExpectAnOrderIsNeeded().unproved.size(), 3U);
   EXPECT_FALSE(Read("removed", 1, 5s).ok());
   for (const int node : {0, 2}) EXPECT_TRUE(sim->nodes()[node].node->store().Find(kept));
-  const Result<meta::RecoveryPlan> plan = sim->Recover(meta::RecoveryOptions::kKeep, {sim->nodes()[1].address});
+  const Result<meta::RecoveryPlan> plan =
+      sim->Recover(meta::RecoveryOptions::kKeep, {sim->nodes()[1].address});
   ASSERT_TRUE(plan.ok());
   sim->RunFor(10s);
   RecoverAndDrop();

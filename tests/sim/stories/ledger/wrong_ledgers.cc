@@ -17,7 +17,8 @@ class LedgerStory : public LostLedger {
   void BeginAgain() {
     sim->ledger().Close();
     sim->ReplaceLedger({});
-    sim->Found(/*replace=*/false, [&](bool) { sim->RestoreLedger(sim->ledger().contents()), sim->ledger().Reopen(); });
+    sim->Found(/*replace=*/false,
+               [&](bool) { sim->RestoreLedger(sim->ledger().contents()), sim->ledger().Reopen(); });
     Until([&] { return !sim->ledger().closed(); });
     Attend();
   }
