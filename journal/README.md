@@ -232,6 +232,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
 - [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail
 - [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable
+- [do-not-store-was-ignored.md](bugs/do-not-store-was-ignored.md): A request that asked not to be stored was stored
 - [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind
 - [down-stopped-another-pool.md](bugs/down-stopped-another-pool.md): `rangewell down` stopped the nodes of another pool

@@ -76,6 +76,21 @@ def test_a_client_may_leave_while_another_connector_loads(site: Site) -> None:
     assert engine.submit(prompt).tokens == expected
 
 
+def test_neither_stores_a_request_that_asks_not_to_be(site: Site) -> None:
+    def new_chunks() -> int:
+        return len(set(site.pool.keys("lmcache/")) - earlier)
+
+    earlier = set(site.pool.keys("lmcache/"))
+    assert site.first.submit(
+        random_tokens("private", 400), kv_transfer_params={"max_offload_tokens": 0}
+    ).tokens
+    site.fill(random_tokens("public", 400))
+    eventually(new_chunks)
+    site.first.post("/pause")  # It waits for LMCache's stores.
+    site.first.post("/resume")
+    assert new_chunks() == 1
+
+
 def test_a_request_that_skips_the_cache_runs_while_its_match_is_under_way(site: Site) -> None:
     site.cluster.pause("meta:0")
     try:

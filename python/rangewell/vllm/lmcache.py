@@ -34,6 +34,7 @@ from rangewell.vllm.identity import kernels_of, model_of
 from rangewell.vllm.lmcache_pages import Copies, HeldPages, has_pages_from
 from rangewell.vllm.loading import of_all_ranks
 from rangewell.vllm.origins import Origins
+from rangewell.vllm.prompts import offload_limit
 from rangewell.vllm.settings import Settings, state_beyond_the_prefix
 from rangewell.vllm.watch import watched_weights
 
@@ -107,6 +108,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         tracker = super()._get_or_create_request_tracker(request)
         if tracker is earlier:  # LMCache's server holds locks under the salt that it has.
             return tracker
+        limits = offload_limit(request), tracker.max_offload_tokens  # LMCache has another name for it.
+        tracker.max_offload_tokens = min(limit for limit in limits if limit is not None)
         adapter = request.lora_request
         if not self._shares or request.prompt_embeds is not None or (adapter and adapter.load_inplace):
             tracker.cache_salt = self._private_salt(uuid.uuid4())

@@ -4,10 +4,23 @@ import dataclasses
 import sys
 from collections.abc import Callable
 
+from vllm.logger import init_logger
 from vllm.v1.request import Request
 
 from rangewell import kv
 from rangewell.vllm.adapters import Adapter, Adapters
+
+_log = init_logger("vllm.rangewell")
+
+
+def offload_limit(request: Request) -> int:
+    """The most tokens that it wants stored. As in vLLM's own connectors, any other kind of value is none."""
+    limit = (request.kv_transfer_params or {}).get("max_offload_tokens")
+    if type(limit) is int and limit >= 0:
+        return limit
+    if limit is not None:
+        _log.warning("Rangewell ignores max_offload_tokens=%r, which must be a whole number from 0 up", limit)
+    return sys.maxsize
 
 
 @dataclasses.dataclass

@@ -20,7 +20,7 @@ from rangewell.kv.throttle import ThrottledLog
 from rangewell.vllm.checkpoints import Checkpoints
 from rangewell.vllm.messages import Part, Reports, Save
 from rangewell.vllm.metrics import Recorder
-from rangewell.vllm.prompts import Prompts
+from rangewell.vllm.prompts import Prompts, offload_limit
 from rangewell.vllm.settings import Settings
 
 _log = init_logger("vllm.rangewell")
@@ -32,6 +32,7 @@ _LEAST_TOKENS = 1024
 @dataclasses.dataclass
 class _Progress:
     request: Request
+    limit: int  # No later token is saved.
     saved: int = 0  # The last checkpoint that was given to the workers.
     is_running: bool = False  # Otherwise it may count as computed what has yet to be loaded.
 
@@ -89,7 +90,7 @@ class Saves:
         return since is not None and time.monotonic() < since + self._settings.match_timeout
 
     def request_arrived(self, request: Request) -> None:
-        self._progress[request.request_id] = _Progress(request)
+        self._progress[request.request_id] = _Progress(request, offload_limit(request))
         self._prefilling.add(request.request_id)
 
     def step(self, step: SchedulerOutput, tables_of: Callable[[str], Sequence[list[int]]]) -> list[Save]:
@@ -112,7 +113,7 @@ class Saves:
         if progress and progress.is_running and request.status != RequestStatus.FINISHED_ERROR:
             computed = request.num_computed_tokens - request.num_in_flight_tokens
             usable = self._prompts.usable_tokens(request, request.num_tokens)
-            if not self._save(progress, min(computed, usable), tables):
+            if not self._save(progress, min(computed, usable, progress.limit), tables):
                 self._recorder.record(failed_saves=1)
         for number, pending in self._pending.items():
             if pending.copying and pending.save.request_id == request.request_id:
@@ -137,7 +138,7 @@ class Saves:
     def _save_prefill(
         self, progress: _Progress, computed: int, tables_of: Callable[[str], Sequence[list[int]]]
     ) -> None:
-        request_id, end = progress.request.request_id, self._end_of_prompt(progress.request)
+        request_id, end = progress.request.request_id, self._end_of_prompt(progress)
         if computed < end and not (self._anywhere and computed >= progress.saved + _LEAST_TOKENS):
             return
         had_room = self._save(progress, min(computed, end), tables_of(request_id))
@@ -176,10 +177,10 @@ class Saves:
     def _wanted(self, progress: _Progress, tokens: int) -> Iterable[int]:
         wanted = [tokens]
         if not self._anywhere:
-            wanted += [progress.request.shared_prefix_boundary, self._end_of_prompt(progress.request)]
+            wanted += [progress.request.shared_prefix_boundary, self._end_of_prompt(progress)]
         aligned = {min(each, tokens) // self._alignment * self._alignment for each in wanted}
         return sorted(each for each in aligned if each > progress.saved)
 
-    def _end_of_prompt(self, request: Request) -> int:
-        usable = self._prompts.usable_tokens(request, request.num_prompt_tokens)
-        return usable // self._alignment * self._alignment
+    def _end_of_prompt(self, progress: _Progress) -> int:
+        usable = self._prompts.usable_tokens(progress.request, progress.request.num_prompt_tokens)
+        return min(usable, progress.limit) // self._alignment * self._alignment

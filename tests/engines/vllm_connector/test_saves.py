@@ -30,8 +30,9 @@ class Engine:
         prompts = Prompts(16, 16, lookahead)
         self.saves = Saves(Settings(), ranks, self.blocks, lambda _page: True, prompts, Recorder())
 
-    def add(self, name: str, pages: list[int] | range, max_tokens: int = 99) -> Request:
-        request = Request(name, [0] * (16 * len(pages) + 1), SamplingParams(max_tokens=max_tokens), None)
+    def add(self, name: str, pages: list[int] | range, max_tokens: int = 99, **transfer: object) -> Request:
+        sampling = SamplingParams(max_tokens=max_tokens, extra_args={"kv_transfer_params": transfer or None})
+        request = Request(name, [0] * (16 * len(pages) + 1), sampling, None)
         request.block_hashes = [b"%d" % block for block in range(len(pages) + 1)]
         self.tables[name] = [[*pages, 63]]
         self.saves.request_arrived(request)
@@ -126,6 +127,17 @@ def test_an_aborted_requests_answer_is_saved_unless_it_has_yet_to_run_after_a_pr
 @pytest.mark.parametrize(("lookahead", "saved"), [(1, 32), (2, 16)])
 def test_state_that_a_draft_model_will_write_again_is_not_saved(lookahead, saved):
     assert Engine(lookahead=lookahead).prefill("drafts", [1, 2])[0].checkpoints == [saved]
+
+
+@pytest.mark.parametrize(
+    ("limit", "saved"),
+    [(0, []), (15, []), (16, [16]), (40, [32]), (48, [32, 48]), (None, [32, 48]), (-1, [32, 48])],
+)
+def test_a_request_may_limit_what_is_saved_of_it(limit: int | None, saved: list[int]) -> None:
+    engine = Engine()
+    request = engine.add("private", [1, 2], max_offload_tokens=limit)
+    saves = [save for _ in range(20) for save in engine.step(request)] + engine.abort(request)
+    assert [save.checkpoints[-1] for save in saves] == saved
 
 
 def test_a_slow_pool_delays_the_end_of_one_prefill_and_not_of_those_after_it(monkeypatch):

@@ -155,6 +155,15 @@ def test_another_tenant_gets_no_hit(site):
     assert site.second.submit(prompt, cache_salt="ours").loaded() == [384]
 
 
+@pytest.mark.parametrize(("limit", "loaded"), [(0, []), (300, [256])])
+def test_a_request_may_limit_what_is_stored_of_it(site: Site, limit: int, loaded: list[int]) -> None:
+    prompt = random_tokens(("limited", limit), 500)
+    private = site.first.submit(prompt, kv_transfer_params={"max_offload_tokens": limit})
+    assert private.tokens
+    site.fill(random_tokens(("later", limit), 200))
+    assert site.second.submit(prompt).loaded() == loaded
+
+
 def test_each_rank_keeps_its_own_state(site):
     prompt = random_tokens("ranks", 600)
     site.fill(prompt)
