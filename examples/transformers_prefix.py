@@ -21,6 +21,7 @@ import transformers
 import rangewell
 from rangewell import kv
 from rangewell.kv import identity
+from rangewell.kv.mapped_files import copy_out_of_files
 from rangewell.kv.weights import Weights
 
 BLOCK_TOKENS = 16
@@ -56,6 +57,7 @@ def name_of(model: transformers.PreTrainedModel, weights: Weights) -> str:
         sys.exit("This model's attention is not causal, so prompts share no state: drop --pool")
     if getattr(model, "peft_config", None):
         sys.exit("An adapter's settings would be no part of the model's name: merge it, or drop --pool")
+    copy_out_of_files(model)  # On a CPU it is mapped, and would change with its files.
     weights.add(model.state_dict().items())
     everything = {
         "weights": weights.name(),
@@ -162,7 +164,7 @@ def main() -> None:
             state = load_prefix(prefixes, model, tokens)
             loaded = state.get_seq_length()
         generated = generate(model, tokens, state, args.new_tokens)
-        if state is not None and weights.trusted:  # The model's files may have been written meanwhile.
+        if state is not None:
             with despite_the_pool():
                 saved = save_state(prefixes, state, tokens + generated)
     print(json.dumps({"tokens": generated, "loaded": loaded, "saved": saved}))

@@ -25,4 +25,4 @@
 
 **What is left.** No process can see that two virtual machines, or two sandboxes with boot ids of their own, share hardware. Those need `--domain`, as racks do.
 
-**The tests.** `tests/cluster/program/test_domains.py`. Both failed before.
+**The tests.** `tests/cluster/program/test_domains.py`. Both failed before. With a node restarted twice under a new `--domain`, as a reboot would, a put of three replicas on two nodes was *unavailable* before, and is bad input now.

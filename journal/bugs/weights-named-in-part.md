@@ -27,5 +27,16 @@ It is not done for the engines' own models, which were searched. By then the ten
 If it leaves a tensor uninitialised, it may share nothing. Code that changes the weights later still is [the issue that remains](weights-changed-unseen.md).
 
 A tester of the fixes, a model, then kept such a tensor in a dict, and two real engines got one identity. Dicts, lists and tuples are now searched too.
-**Still open:** weights that are read in an unusual way and kept in a closure, a global variable, an array or an object of the plug-in's own (`test_so_is_one_that_it_keeps_anywhere_else`).
+**Open for a while:** weights that are read in an unusual way and kept in a closure, a global variable, an array or an object of the plug-in's own (`test_so_is_one_that_it_keeps_anywhere_else`).
 Requiring a `model_id` of every plug-in's model would close that, but would stop engines that work today. It was not tried.
+
+## A plug-in's model needs a name
+
+It is now required. A model with any module from outside vLLM, SGLang, torch and transformers is refused without a `model_id`, and the error names the class.
+Searching closures and objects as well was dropped: a global variable, an array or native code would be next, and each search so far was beaten by the next tester.
+
+The tensors that such a model holds are still digested. Without that it would start faster and share across tensor-parallel sizes, but one `model_id` that is used for two adapters would give wrong tokens where today it does not.
+
+**The cost.** Engines with remote code, a plug-in's layers, or a library such as timm inside one of the engine's own models stop at their start until they are given a name. The changelog has the step.
+
+**The test.** `test_since_it_may_keep_one_anywhere_else_a_plug_ins_model_needs_a_model_id` failed before, and replaces the expected failure.

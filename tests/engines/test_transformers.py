@@ -119,31 +119,28 @@ def test_it_answers_with_the_pool_down(llama):
     )
 
 
-@pytest.mark.parametrize("trouble", ["the weights are written", "the save fails"])
-def test_it_answers_and_saves_nothing_if_meanwhile(llama, tmp_path, shared_pool, namespace, trouble):
+@pytest.mark.parametrize(("trouble", "saved"), [("the weights are written", 64), ("the save fails", 0)])
+def test_it_gives_the_same_answer_if_meanwhile(llama, tmp_path, shared_pool, namespace, trouble, saved):
     own = shutil.copytree(llama, tmp_path / "own")
     tokens = random_tokens("meanwhile", 50)
     expected = run_example(llama, tokens)["tokens"]
     program = f"""
-import runpy, rangewell
+import runpy, numpy, rangewell
 main = runpy.run_path({str(EXAMPLE)!r})["main"]
 generate = main.__globals__["generate"]
 def fail(*_):
     raise rangewell.Unavailable("the nodes are away")
 def troubled(*arguments):
-    answer = generate(*arguments)
     if {trouble == "the save fails"}:
         main.__globals__["save_state"] = fail
     else:
-        with open({str(own / "model.safetensors")!r}, "r+b") as file:
-            file.seek(-4, 2)
-            file.write(b"new!")
-    return answer
+        numpy.memmap({str(own / "model.safetensors")!r})[:] = 0
+    return generate(*arguments)
 main.__globals__["generate"] = troubled
 main()"""
     command = [sys.executable, "-c", program, own, "--pool", shared_pool.address, "--namespace", namespace]
     answer = subprocess.check_output(command, input=json.dumps(tokens), text=True)
-    assert json.loads(answer) == {"tokens": expected, "loaded": 0, "saved": 0}
+    assert json.loads(answer) == {"tokens": expected, "loaded": 0, "saved": saved}
 
 
 @pytest.mark.parametrize("kind", ["qwen2", "deepseek_v3", "gpt2"])

@@ -6,14 +6,14 @@ hold state from the old weights, and nothing tells us which of its pages those a
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
 from torch.utils import _pytree
 
 from rangewell.kv import file_digest, remote_code
-from rangewell.kv.mapped_files import MappedFiles
+from rangewell.kv.mapped_files import copy_out_of_files, in_files
 from rangewell.kv.side_files import SideFiles
 from rangewell.kv.tensor_digest import NamedTensors, TensorDigest
 
@@ -33,13 +33,11 @@ class Weights:
         self._log = log
         self._loaded: list[str] = []
         self._contents: dict[str, str | None] = {}
-        self._mapped = MappedFiles()
+        self._strange_code = ""
         self._side_files = SideFiles()
 
     @property
     def trusted(self) -> bool:
-        if self._trusted and (changed := self._mapped.changed()):
-            self.distrust(f"{changed} has been written, and the engine uses its bytes in place")
         return self._trusted
 
     def distrust(self, reason: str) -> None:
@@ -61,7 +59,8 @@ class Weights:
     def add(self, tensors: NamedTensors) -> None:
         """For tensors that the engine uses just as they are."""
         tensors = list(tensors)
-        self._watch(tensor for _, tensor in tensors)
+        if in_files(tensor for _, tensor in tensors):
+            self.distrust("its tensors lie in a mapped file, which may be written: call `copy_out_of_files`")
         with self.loading() as digest:
             for name, tensor in tensors:
                 digest.add(name, tensor)
@@ -82,13 +81,15 @@ class Weights:
                 given = self._side_files.apart_from(weights)
                 given = digest.passing(given, mapped=load_format in _MAPPING_LOADERS)
                 result = load(given, *arguments, **options)
-                self._watch([*model.parameters(), *model.buffers()])
+                copy_out_of_files(model)
                 # Some fetch their encoders by themselves. Those are made of torch's layers, not the engine's.
                 for name, tensor in model.named_parameters() if multimodal else ():
                     if not hasattr(tensor, "weight_loader") and not tensor.is_meta:
                         digest.add(name, tensor)
-                for name, tensor in _tensors_of(model) if _has_strange_code(model) else ():
-                    digest.add(f"{name}, as loaded", tensor)
+                if strange := _strange_code_in(model):
+                    self._strange_code = strange
+                    for name, tensor in _tensors_of(model):
+                        digest.add(f"{name}, as loaded", tensor)
             return result
 
         model.load_weights = load_and_name
@@ -110,6 +111,12 @@ class Weights:
         """Empty if only `model_id` can name them. A rank's state depends on the others' weights too."""
         seen = self._loaded and all(self._loaded)
         names = of_all_ranks("+".join([*self._loaded, *sorted(self._side_files.digests)]) if seen else "")
+        if self._strange_code and not model_id:
+            raise ValueError(
+                f"The model has code that Rangewell does not know, {self._strange_code}, which may keep "
+                'weights where Rangewell cannot see them. Set "model_id" to a name for exactly these '
+                "weights, and never use that name for others"
+            )
         if all(names):
             return names[0] if len(set(names)) == 1 else ",".join(names)
         if not model_id:
@@ -134,13 +141,11 @@ class Weights:
             self.distrust(f"{edited[0]}, or code that it uses, has changed since it was imported")
         return name
 
-    def _watch(self, tensors: Iterable[torch.Tensor]) -> None:
-        self._mapped.watch([tensor.data_ptr() for tensor in tensors if tensor.is_cpu])
 
-
-def _has_strange_code(model: torch.nn.Module) -> bool:
-    """A plug-in's model may get weights from anywhere, so it is also named by what it ends up with."""
-    return any(type(each).__module__.partition(".")[0] not in _KNOWN_CODE for each in model.modules())
+def _strange_code_in(model: torch.nn.Module) -> str:
+    """A class of a plug-in's, which may get weights from anywhere and keep them anywhere. Empty if none."""
+    classes = (f"{type(each).__module__}.{type(each).__qualname__}" for each in model.modules())
+    return next((name for name in classes if name.partition(".")[0] not in _KNOWN_CODE), "")
 
 
 def _tensors_of(model: torch.nn.Module) -> NamedTensors:

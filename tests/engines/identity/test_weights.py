@@ -11,7 +11,6 @@ import safetensors.torch
 import torch
 from torch.multiprocessing.reductions import StorageWeakRef
 
-from known.harm import known_issue, promise
 from rangewell.kv.tensor_digest import NamedTensors
 from rangewell.kv.weights import Weights
 
@@ -183,7 +182,7 @@ def test_a_file_that_the_models_own_code_reads_is_named_and_the_checkpoints_file
         mapped(tmp_path / "adapter.safetensors", adapter)
         weights = Weights(logging.getLogger())
         weights.follow(Merging, "auto", multimodal=False).load_weights(checkpoint(note))
-        names.append(weights.name())
+        names.append(weights.name("plug-in"))
     assert names[0] == names[2] != names[1]
 
 
@@ -196,7 +195,7 @@ def test_so_is_a_file_that_a_model_reads_by_a_road_of_its_own(tmp_path: Path) ->
     names = set()
     for adapter in (b"1", b"2"):
         (tmp_path / "adapter.bin").write_bytes(adapter)
-        names.add(loaded({"a": torch.ones(1)}, Mapping()).name())
+        names.add(loaded({"a": torch.ones(1)}, Mapping()).name("plug-in"))
     assert len(names) == 2
 
 
@@ -208,51 +207,62 @@ def names_if_kept(keep: Callable[[torch.Tensor], object]) -> set[str]:
             super().__init__()
             self.kept = keep(torch.tensor([shift]))
 
-    return {loaded({"a": torch.ones(1)}, Steered(shift)).name() for shift in (1.0, 2.0, 1.0)}
+    return {loaded({"a": torch.ones(1)}, Steered(shift)).name("plug-in") for shift in (1.0, 2.0, 1.0)}
 
 
 def test_so_is_a_tensor_that_it_keeps_in_dicts_and_lists() -> None:
     assert len(names_if_kept(lambda tensor: {"shifts": [tensor]})) == 2
 
 
-@known_issue()
-def test_so_is_one_that_it_keeps_anywhere_else() -> None:
-    promise(len(names_if_kept(lambda tensor: lambda: tensor)) == 2, "two sets of weights have one name")
+def test_since_it_may_keep_one_anywhere_else_a_plug_ins_model_needs_a_model_id() -> None:
+    class Steered(Model):
+        def __init__(self, shift: torch.Tensor) -> None:
+            super().__init__()
+            self.steer = lambda state: state + shift
+
+    weights = loaded({"a": torch.ones(1)}, Steered(torch.ones(1)))
+    weights.follow(Model, "auto", multimodal=False).load_weights([("draft", torch.ones(1))])
+    with pytest.raises(ValueError, match=r'Steered.*Set "model_id"'):
+        weights.name()
 
 
-@pytest.mark.parametrize("in_place", [True, False])
-def test_later_only_a_write_to_bytes_that_the_engine_uses_ends_the_trust(
-    tmp_path: Path, in_place: bool
+def overwrite_through_a_mapping(file: Path, value: float) -> None:
+    with file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as memory:
+        memory.write(safetensors.torch.save({"a": torch.full((1,), value)}))
+
+
+class Keeping(Model):
+    __module__ = Model.__module__
+
+    def load_weights(self, weights: NamedTensors) -> None:
+        self.tables = [dict(weights)]
+
+    @property
+    def a(self) -> torch.Tensor:
+        return self.tables[0]["a"]
+
+
+@pytest.mark.parametrize("write", [overwrite, overwrite_through_a_mapping])
+@pytest.mark.parametrize("make", [Model, lambda: Model(in_place=True), Keeping])
+def test_no_later_write_to_its_file_changes_a_model(
+    tmp_path: Path, make: Callable[[], Model], write: Callable[[Path, float], None]
 ) -> None:
     file = tmp_path / "model"
-    weights = loaded(mapped(file, 1.0), model := Model(in_place=in_place))
-    file.chmod(0o664)
-    moved = file.rename(tmp_path / "older")
-    mapped(file, 3.0)
-    assert weights.trusted
-    overwrite(moved, 2.0)
-    assert (model.a.item(), weights.trusted) == ((2, False) if in_place else (1, True))
-
-
-def test_so_does_one_that_keeps_the_files_time(tmp_path: Path) -> None:
-    file = tmp_path / "model"
-    weights = loaded(mapped(file, 1.0), model := Model(in_place=True))
-    overwrite(file, 2.0)
+    weights = loaded(mapped(file, 1.0), model := make())
+    write(file, 2.0)
     os.utime(file, (0, 0))
-    assert (model.a.item(), weights.trusted) == (2, False)
+    assert (model.a.item(), weights.trusted) == (1, True)
+    assert weights.name() == loaded({"a": torch.ones(1)}).name()
 
 
-@known_issue()
-def test_so_does_such_a_write_through_a_mapping(tmp_path: Path) -> None:
-    file = tmp_path / "model"
-    weights = loaded(mapped(file, 1.0), model := Model(in_place=True))
-    with file.open("r+b") as opened, mmap.mmap(opened.fileno(), 0) as memory:
-        memory.write(safetensors.torch.save({"a": torch.full((1,), 2.0)}))
-    os.utime(file, (0, 0))
-    promise(model.a.item() == 1 or not weights.trusted, "other weights have the same name")
+@pytest.mark.parametrize("copied", [True, False])
+def test_tensors_that_are_used_as_they_are_must_not_lie_in_a_file(tmp_path: Path, copied: bool) -> None:
+    weights, tensor = Weights(logging.getLogger()), mapped(tmp_path / "model", 1.0)["a"]
+    weights.add([("a", tensor.clone() if copied else tensor)])
+    assert weights.trusted == copied
 
 
-def test_so_does_a_change_to_a_settings_file_while_the_engine_reads_it(tmp_path: Path) -> None:
+def test_a_change_to_a_settings_file_while_the_engine_reads_it_ends_the_trust(tmp_path: Path) -> None:
     weights, file = Weights(logging.getLogger()), tmp_path / "scales.json"
     for text, trusted in (("old", True), ("old", True), ("new", False)):
         file.write_text(text)
