@@ -52,6 +52,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [drives-in-doubt.md](drives-in-doubt.md) | Knowing a drive again after a restart, and holding one that does not answer |
 | [named-drives.md](named-drives.md) | Waiting for a drive that is left out |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
+| [what-a-drive-keeps.md](what-a-drive-keeps.md) | An LRU on a log: passing over dense segments, and moving only what is wanted |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
 | [quotas-and-disks.md](quotas-and-disks.md) | Moving a replica must not make a quota evict |

@@ -74,6 +74,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Bytes were damaged in memory or on the way. None were delivered."}
 
+      - alert: RangewellDiskFailing
+        expr: rangewell_node_disk_held_drives + rangewell_node_disk_unwritable_drives + rangewell_node_disk_bad_segments > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A drive does not answer, or cannot be written in whole or in part."}
+
       - alert: RangewellReadsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(rangewell_node_read_wait_seconds_bucket[5m]))) > 0.05
         for: 10m

@@ -143,6 +143,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'rangewell_node_disk_held_drives{job="rangewell-ill"}', values: 0x90}
+      - {series: 'rangewell_node_disk_unwritable_drives{job="rangewell-ill"}', values: 0x90}
+      - {series: 'rangewell_node_disk_bad_segments{job="rangewell-ill"}', values: 2x90}
+      - {series: 'rangewell_node_disk_held_drives{job="rangewell-well"}', values: 0x90}
+      - {series: 'rangewell_node_disk_unwritable_drives{job="rangewell-well"}', values: 0x73 1x17}
+      - {series: 'rangewell_node_disk_bad_segments{job="rangewell-well"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellDiskFailing
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "A drive does not answer, or cannot be written in whole or in part."}
+
+  - interval: 1m
+    input_series:
       - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-ill", le="0.032768"}', values: 0+90x90}
       - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-ill", le="0.131072"}', values: 0+100x90}
       - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-ill", le="+Inf"}', values: 0+100x90}

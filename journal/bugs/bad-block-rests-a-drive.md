@@ -22,6 +22,29 @@ Saving without labels overwrites objects that would outlive a crash with ones th
 
 **The tests.** `ALabelThatCannotBeWrittenGoesElsewhere` and `AndIsFoundThereWhicheverLabelIsTheLast`.
 
-## Still open
+## What that left
 
 Two bad starts in a row, or both places of one label. A label that needs over half of its room has only one.
+
+## Closing the kind
+
+A tester, a model, spoiled the starts of two segments in a row. The drive then saved nothing more, and `/readyz` said `ok`. Even one bad start cost three rests of 10 s.
+
+**The cause.** To try a segment was to give it up, so the log dared not try many. And each failed write rested the drive.
+
+**The fix.** The counts of failures for starts and labels are gone.
+
+- After a failed start, the log reads another segment's first block and writes the same bytes back, which gives up nothing. It tries the distances 0, 1, 2, 4 and so on, and begins the first that works. Only if none does, it rests, and later tries the same place again.
+- A failed write under objects fails only their saves, which are made again. Eight in a row rest the drive. The count ends only with an object that is written whole: at first any sound write ended it, and then objects that each met a bad block would have overwritten the drive in vain.
+- A label tries at once each of the up to three places that leave the last label whole.
+- `disk_bad_segments` and `disk_unwritable_drives` count what fails, `/readyz` lists them, and `RangewellDiskFailing` fires.
+
+| Option | Why not |
+| --- | --- |
+| Write the start first, and give the segment up if that succeeds (not built) | A crash in between loses objects that the node still counted on |
+| Try each next segment in turn (not built) | 30,000 failed writes for each try of a read-only drive, and a head that is anywhere when it recovers |
+| 503 at `/readyz` (not built) | The node serves, and one bad SSD would stop a rolling upgrade |
+
+The tester's script now loses none of its objects, early or late. The tests are `UnwritableBlocks` and `test_a_node_says_that_it_cannot_write_to_its_disks_and_stays_ready`.
+
+**What is left.** A bad block under a summary still costs its segment at the next restart. Moves keep three segments clear, so after three bad ones in a row the next may still have wanted objects. A drive with three of its four places for labels bad takes no more objects, and says so.

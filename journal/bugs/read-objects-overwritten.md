@@ -12,3 +12,5 @@ Ages are not in the label: they are on the kernel's clock, and would take 8 byte
 **The tests.** `ManyNeighboursThatWereReadAreAllCarriedOnEvenAfterARestart` and `KeptMemoryHasTheAgesOfWhatIsOnlyOnADrive`.
 
 **The cost.** Up to one more bit for each object in a label, and 16 bytes in kept memory.
+
+Saves could still overtake the moves. [What a full drive keeps](../what-a-drive-keeps.md) has the rule that replaced them.

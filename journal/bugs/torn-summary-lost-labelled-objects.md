@@ -49,3 +49,17 @@ Four clients put for 7 s to a node with a file of 2 GiB on a virtual disk, which
 
 It relies on each block of 4 KiB being left old or new. A drive that garbles a block as the power fails still loses that segment.
 One that tears between sectors of 512 bytes can lose it only while the flushed summary is under one block, which is about 30 objects.
+
+## Two places, which ended that limit
+
+A segment now has two places for its summary, and they are written in turn. They take every other block from the segment's end, so both can grow. A scan takes the one with more listings.
+A segment's start says which layout it has, so earlier drives open as they are. The order of listings and the late last block are gone, and so is their flush: a summary waits for one only if no label's has covered the summary before.
+
+| Option, none built | Why not |
+| --- | --- |
+| A chain of frames, each with the new listings | A slowly filled segment has thousands, which a start would read one after another |
+| A spare copy just below the summary | If the summary is garbled, its place must be searched for among objects' bytes, where a client could have forged one |
+
+**The cost.** A summary's room twice over: one more block in a segment of large objects, 4% for objects of 4 KiB, and 11% for the largest attributes. The memory for records keeps that under a thousandth of a large drive. A start makes one or two more reads for each segment.
+
+**The test.** `StoreWithTornWrites.SoItDoesIfTheBlocksThatWereBeingWrittenAreGarbled`.

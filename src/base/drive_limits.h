@@ -5,6 +5,6 @@
 
 namespace rangewell {
 
-inline constexpr Duration kDriveRestsFor = 10s;  // After a write has failed.
+inline constexpr Duration kDriveRestsFor = 10s;  // After its writes have kept failing.
 
 }  // namespace rangewell

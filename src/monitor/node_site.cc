@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "monitor/metrics.h"
 #include "monitor/on_loop.h"
 #include "monitor/sites.h"
@@ -22,6 +24,10 @@ void AddDisk(Metrics& metrics, node::Node& node, const node::StoreStats& store) 
                     disk->read_waits);
   metrics.Counter("disk_errors_total", "Reads and writes that failed, and blocks that were damaged.",
                   disk->errors);
+  metrics.Gauge("disk_unwritable_drives", "Drives that take no writes. They serve what they have.",
+                disk->unwritable_drives);
+  metrics.Gauge("disk_bad_segments", "Segments in which a write has failed, in their drives' last pass.",
+                disk->bad_segments);
   metrics.Gauge("disk_unlabelled_replicas",
                 "Replicas saved since their drive's last label, which a crash would lose.", disk->unlabelled);
   metrics.Gauge("disk_held_drives", "Drives that do not answer. Their replicas are kept, but not served.",
@@ -163,6 +169,19 @@ Response Health(const std::vector<io::Loop*>& loops) {
   return CheckResult("");
 }
 
+// The node serves all the same, and a rolling restart must not stop at it.
+Response Ready(const storage::DiskCounters* disk) {
+  if (disk == nullptr) return CheckResult("");
+  std::string faults;
+  const auto add = [&](const char* what, uint64_t count) {
+    if (count > 0) faults += fmt::format("{}: {}\n", what, count);
+  };
+  add("drives that do not answer", disk->held_drives);
+  add("drives that cannot be written", disk->unwritable_drives);
+  add("segments with blocks that cannot be written", disk->bad_segments);
+  return faults.empty() ? CheckResult("") : Response{.body = "ready, but a disk is failing\n" + faults};
+}
+
 }  // namespace
 
 Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::CredentialsPtr credentials) {
@@ -175,8 +194,9 @@ Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::Credential
       return CheckResult("a meta server cannot reach it at its advertised address");
     if (node.traffic().kept_replicas > 0 && !node.store().leases().CoverAll(clock.Now()))
       return CheckResult("it lacks a lease for some of the replicas that it kept through its restart");
-    return CheckResult(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner"
-                                                            : "");
+    if (node.traffic().unattached_shards > 0)
+      return CheckResult("it is not in touch with every shard's owner");
+    return Ready(node.store().disk_counters());
   };
   return {{"/metrics", scrape},
           {"/healthz", [loops = std::move(loops)](const Request&) { return Health(loops); }},

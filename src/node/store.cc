@@ -272,10 +272,10 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return;
   if (reads > 0) NoteReads(*replica, reads);
+  if (followers) replica->last_used = hooks_.now();
   if (disk_ && (reads > 0 || followers)) disk_->tier().NoteUse(*replica);
   if (!followers) return;
   replica->NoteFollowers(*followers);
-  replica->last_used = hooks_.now();
   ReturnToPolicy(*replica);
   if (InPolicy(*replica)) policy_->Touch(*replica, replica->last_used);
 }

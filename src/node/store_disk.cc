@@ -180,21 +180,17 @@ std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
     std::lock_guard lock(store_.mutex_);
     Replica* replica = tier_.NextFor(log);
     const Pin object = replica != nullptr ? store_.memory_.Open(*replica) : nullptr;
-    if (object && !log.Accepts(*replica, *object->manifest())) {
+    if (!object) break;
+    if (!log.Accepts(*replica, *object->manifest()) || !tier_.Expect(log, *replica, Now())) {
       tier_.Decline(*replica);
-    } else if (Replica* used = tier_.NextToMove(log, replica)) {
-      const DiskLog::When when = log.Affords(*tier_.Open(*used));
-      if (when == DiskLog::When::kNow) return tier_.BeginMoving(*used);
-      if (when == DiskLog::When::kNever) continue;
-      // Smaller saves would take the budget as it came, and overwrite it.
-      tier_.NoteUse(*used);
-      if (!object) break;
-      tier_.Decline(*replica);
-    } else if (object) {
-      return tier_.BeginSaving(*replica, *object, log);
-    } else {
-      break;
+      continue;
     }
+    const Replica* wanted = tier_.NextToMove(log);
+    if (wanted == nullptr) return tier_.BeginSaving(*replica, *object, log);
+    const DiskLog::When when = log.Affords(*tier_.Open(*wanted));
+    if (when == DiskLog::When::kNow) return tier_.BeginMoving(*wanted);
+    // Smaller saves would take the budget as it came, and overwrite it.
+    when == DiskLog::When::kLater ? tier_.Decline(*replica) : tier_.NotMoved(*wanted, /*try_again=*/false);
   }
   return std::nullopt;
 }
@@ -210,11 +206,7 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   succeeded &= !job.copy->log.closed();  // The last label may have been made without it.
   Replica* replica = tier_.Find(job.from ? *job.from : *job.copy);
   if (replica == nullptr) return;
-  if (job.from && !succeeded) {
-    // If its write failed, it is tried again.
-    if (job.from->log.resting() && !job.unreadable) tier_.NoteUse(*replica);
-    return;
-  }
+  if (job.from && !succeeded) return tier_.NotMoved(*replica, /*try_again=*/!job.unreadable);
   if (job.from) return tier_.Moved(*replica, job.copy), NoteSharing(*replica);
   if (!succeeded) return tier_.EraseCopy(*replica);
   const Arrival why = WhySaving(replica->version);
@@ -250,6 +242,11 @@ void Store::Disk::KeepToAllowance(const Arrival& room_for, size_t reserved) {
   const size_t lent = std::min(tier_.heap_limit() / kOutgoingOneIn, unused + tier_.shared_heap_bytes());
   while (tier_.copies() > 0 && tier_.heap_bytes() + reserved > tier_.heap_limit() + lent)
     LoseCopy(tier_.NextToLoseItsRecord(), room_for);
+}
+
+uint64_t Store::Disk::NextSegment(const DiskLog& log, uint64_t from) {
+  std::lock_guard lock(store_.mutex_);
+  return tier_.NextSegment(log, from);
 }
 
 void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {

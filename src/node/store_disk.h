@@ -98,6 +98,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::optional<storage::DiskLog::Job> NextToSave(storage::DiskLog& log) override;
   Pin PinToSave(const storage::DiskCopy& copy) override;
   void Saved(const storage::DiskLog::Job& job, bool succeeded) override;
+  uint64_t NextSegment(const storage::DiskLog& log, uint64_t from) override;
   void SegmentReused(storage::DiskLog& log, const Version& for_version) override;
   void Unreadable(const storage::DiskCopy& copy) override;
   bool Adopt(storage::DiskLog& log, storage::Listing& listing);

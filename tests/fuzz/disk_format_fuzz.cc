@@ -21,7 +21,7 @@ void Decode(ConstBuffer frame, uint64_t drive_bytes, uint64_t sequence) {
   const auto listings = DecodeSummary(frame, geometry, {sequence});
   if (!listings) return;
   size_t most_bytes = storage::kEmptySummaryBytes;
-  for (const auto& [holding, manifest, fragments, id, moved_from, used] : *listings) {
+  for (const auto& [holding, manifest, fragments, id, moved_from, rank] : *listings) {
     uint64_t bytes = 0;
     for (const auto& [in_segment, block, blocks] : fragments) {
       RW_CHECK(in_segment <= sequence &&

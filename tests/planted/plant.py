@@ -30,6 +30,7 @@ STORY_SHARDS = 97
 UNIT_SUITES = (
     *("CallerMemory", "Expiries", "KeptMemory", "LabelControl", "MergedLabels", "NamespacesTest"),
     *("Recall", "RecencyPolicyTest", "RoomTest", "RosterNames", "*Slabs", "StoreWith*"),
+    *("FullDrive", "UnwritableBlocks"),
 )
 CATCHERS = Path(__file__).with_name("catchers.json")
 

@@ -13,8 +13,8 @@ bool IsOfTheSamePut(const Replica& replica, const Holding& holding) {
          replica.origin().stamp == holding.origin.stamp;
 }
 
-storage::Listing ListingOf(const Replica& replica, const DiskCopy& copy, bool used) {
-  return {replica.ToHolding(), copy.manifest, copy.fragments, copy.id, copy.moved_from, used};
+storage::Listing ListingOf(const Replica& replica, const DiskCopy& copy, int rank) {
+  return {replica.ToHolding(), copy.manifest, copy.fragments, copy.id, copy.moved_from, rank};
 }
 
 }  // namespace
@@ -61,11 +61,12 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
 }
 
 void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
-  auto& [holding, manifest, fragments, id, moved_from, used] = listing;
+  auto& [holding, manifest, fragments, id, moved_from, rank] = listing;
   if (const auto kept = kept_.find(holding.version.low); kept != kept_.end()) {
     holding.last_used = kept->second.last_used;
     if (!kept->second.replica_set.empty()) holding.replica_set = kept->second.replica_set;
   }
+  const bool knows_age = holding.last_used != kNever;
   holding.last_used = std::min(holding.last_used, Now());
   auto copy = std::make_shared<DiskCopy>(DiskCopy{log, holding.version, std::string(NamespaceOf(holding.key)),
                                                   manifest, storage::ChecksumOf(*manifest),
@@ -84,12 +85,12 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   const StoredObject* object = store_.memory_.ObjectOf(*replica);
   if (object != nullptr && object->manifest() && object->manifest()->bytes() == manifest->bytes())
     copy->manifest = object->manifest();
-  tier_.Adopt(*replica, std::move(copy));
+  tier_.Adopt(*replica, std::move(copy), rank);
   if (tier_.Open(*replica)) NoteSharing(*replica);
   if (replica->memory != nullptr) store_.yielding_.Add(*replica);
   if (InPolicy(*replica) && tier_.Open(*replica)) store_.back_in_memory_.Add(*replica);
   if (evicted_at_start_.erase(holding.version) > 0) store_.Observe(ReplicaEvent::kRecovered, *replica, {});
-  if (used) tier_.NoteUse(*replica);
+  if (rank > 0 && (knows_age || replica->memory != nullptr)) tier_.NoteUse(*replica);
   KeepToAllowance({holding.version});
 }
 
@@ -152,7 +153,7 @@ std::optional<storage::Scanned> Store::Disk::TakeLateScan(const DiskLog& log) {
 }
 
 void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& held) {
-  const storage::LiveSet used = [&] {
+  const storage::Ranks used = [&] {
     std::lock_guard lock(store_.mutex_);
     return tier_.UsedOn(log);
   }();
@@ -161,7 +162,7 @@ void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& he
     Replica* replica = tier_.OldestOn(&log);
     if (replica == nullptr) return;
     const DiskPin copy = tier_.Open(*replica);
-    held.push_back(ListingOf(*replica, *copy, used.Contains(copy->id)));
+    held.push_back(ListingOf(*replica, *copy, storage::RankOf(copy->id, used)));
     if (!copy->ManifestIntact()) held.pop_back();
     store_.back_in_memory_.Remove(*replica);
     tier_.EraseCopy(*replica);
@@ -175,7 +176,7 @@ std::vector<storage::Listing> Store::Disk::ListOn(const DiskLog& log) {
     std::lock_guard lock(store_.mutex_);
     const Replica* replica = store_.FindPublished(holding.version);
     const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
-    if (copy && &copy->log == &log) listings.push_back(ListingOf(*replica, *copy, /*used=*/false));
+    if (copy && &copy->log == &log) listings.push_back(ListingOf(*replica, *copy, /*rank=*/0));
   }
   return listings;
 }

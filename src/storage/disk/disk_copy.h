@@ -22,7 +22,7 @@ struct DiskOptions {
   double writes_per_day = 1;  // Of each drive's size.
 };
 
-// Adjacent blocks of the segment that was begun after `sequence` others.
+// Adjacent blocks of the segment that was begun after `sequence` others had been, or been passed over.
 struct Fragment {
   uint64_t sequence = 0;
   uint32_t block = 0;
@@ -57,6 +57,8 @@ struct DiskCounters {
   std::atomic<uint64_t> unlabelled = 0;     // Objects that have been saved since their drives' last labels.
   std::atomic<uint64_t> held_drives = 0;    // Those that do not answer,
   std::atomic<uint64_t> held_replicas = 0;  // and the replicas that they are known to have.
+  std::atomic<uint64_t> unwritable_drives = 0;  // Those that take no objects, or no labels.
+  std::atomic<uint64_t> bad_segments = 0;  // Those in which a write has failed since they were last begun.
   Histogram read_waits;
 };
 

@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kBlocksPerWrite = 256;
 constexpr size_t kMaxWritesAtOnce = 4;
 constexpr Duration kSpentFor = 10s;
-// A block is bad if its write has failed so often, on a drive that takes labels.
-constexpr int kFailuresOfABadBlock = 3;
+// Fewer are taken for bad blocks. The log goes on past them, and their objects are saved again.
+constexpr int kFailedWritesToRest = 8;
 // Every save waits behind these reads, so they cannot be tried for as long as a reader's.
 constexpr int kTriesToMove = 3;
 constexpr int kMostUnreadableInARow = 16;
@@ -45,6 +45,7 @@ DiskLog::DiskLog(std::shared_ptr<Drive> drive, uint64_t log_id, double writes_pe
       counters_(counters),
       run_(log_id),
       geometry_(Geometry::For(drive->size(), log_id)),
+      begun_as_(geometry_.segment_count),
       wear_(writes_per_day * static_cast<double>(drive->size()), owner.Now()),
       rereads_(*drive, [this] { NoteAnswer(); }),
       drive_(std::move(drive)) {}
@@ -76,7 +77,7 @@ void DiskLog::Recover(std::vector<KeptLabel> kept, std::function<void(Scanned)> 
       [this, done = std::move(done)](Scanned found) {
         if (found.label) {
           geometry_.log_id = found.label->log_id;
-          label_slot_ = 1 - found.label_slot;
+          label_place_ = found.label_place;
           segments_begun_ = found.segments_begun;
           last_stored_ = found.label->number;
           wear_.Resume(found.label->spent);
@@ -103,47 +104,11 @@ void DiskLog::Pump() {
     if (!segment_full) continue;
     if (!writes_.empty()) return;  // Its summary lists only what has been written.
     WriteLastSummary(std::make_shared<LastSummary>(
-        LastSummary{segments_begun_ - 1, next_block_, std::exchange(summary_, {}),
-                    std::exchange(summary_order_, Write::kAnyOrder)}));
+        LastSummary{summary_places_, next_block_, std::exchange(summary_, {})}));
     summary_bytes_ = kEmptySummaryBytes;
     next_block_ = summarized_ = 0;
     summary_is_bad_ = false;
   }
-}
-
-// The last label still names what the segment held. So its start must be durable before any of that is
-// overwritten, or after a loss of power only checksums would tell another object's bytes from the old one's.
-void DiskLog::BeginSegment() {
-  const auto before = std::exchange(next_segment_, kBeginning);
-  if (before == kBeginning) return;
-  // Never two in a row, or a drive that takes only labels would give up all its objects.
-  const bool skips = starts_failed_ >= kFailuresOfABadBlock && !std::exchange(skipped_, true);
-  if (before == kNotBegun || skips) ++segments_begun_, ++segments_of_this_run_;
-  const uint64_t sequence = segments_begun_ - 1;
-  const bool reused = sequence >= geometry_.segment_count;
-  if (reused) owner_.SegmentReused(*this, current_->job.copy->version);
-  const Drive::Done begun = [this](int error) {
-    next_segment_ = error == 0 ? kNotBegun : kFailedToBegin;
-    next_block_ = error == 0 ? 1 : 0;
-    if (error == 0) {
-      starts_failed_ = 0;
-      skipped_ = false;
-      return;
-    }
-    starts_failed_ += std::exchange(labelled_at_failure_, labelled_) != labelled_ ? 1 : 0;
-    owner_.Saved(std::exchange(current_, nullptr)->job, false);
-  };
-  const Drive::Done start = [this, sequence, reused, begun](int error) {
-    if (error != 0) return begun(error);
-    moves_unflushed_ = false;
-    WriteFrame(geometry_.OffsetOf(sequence, 1), EncodeSegmentStart(geometry_, {sequence, run_}),
-               reused ? FlushAnd(begun) : begun);
-  };
-  // What was moved must be durable, with its summary, before its old place is given up. And a summary of what
-  // the segment held must not land on what it holds next.
-  if (!moves_unflushed_ && !SummaryUnderWay(geometry_.OffsetOf(sequence, geometry_.segment_blocks)))
-    return start(0);
-  AfterSummaries(FlushAnd(start));
 }
 
 bool DiskLog::TakeNext() {
@@ -178,7 +143,8 @@ bool DiskLog::Fill(Write& write) {
 uint64_t DiskLog::BlocksLeftInSegment() const {
   const uint64_t summary = BlocksFor(summary_bytes_ + SummaryBytesOf(current_->job));
   if (summary_is_bad_ || summary > geometry_.max_summary_blocks()) return 0;
-  return geometry_.segment_blocks - std::min(geometry_.segment_blocks, next_block_ + summary);
+  return geometry_.segment_blocks -
+         std::min(geometry_.segment_blocks, next_block_ + kSummaryPlaces * summary);
 }
 
 size_t DiskLog::SummaryBytesOf(const Job& job) {
@@ -227,122 +193,6 @@ void DiskLog::ReadToMove(const DiskCopy& from, uint64_t first, Buffer into, Writ
   }
 }
 
-void DiskLog::WriteSummary(Drive::Done then) {
-  const uint64_t sequence = segments_begun_ - 1;
-  BlockBuffer frame = EncodeSummary(geometry_, {sequence, run_}, summary_);
-  RW_CHECK(next_block_ + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
-  summarized_ = summary_.size();
-  QueueSummary(
-      FrameWrite(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then)),
-      std::exchange(summary_order_, Write::kLastBlockLast));
-}
-
-// If it fails, it is written again before each label, until its blocks prove to be bad.
-void DiskLog::WriteLastSummary(const std::shared_ptr<LastSummary>& summary, bool repeat) {
-  if (summary->sequence + geometry_.segment_count < segments_begun_) return;
-  BlockBuffer frame = EncodeSummary(geometry_, {summary->sequence, run_}, summary->listings);
-  RW_CHECK(summary->data_blocks + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
-  Write write = FrameWrite(geometry_.OffsetOf(summary->sequence, geometry_.segment_blocks), std::move(frame),
-                           [this, summary](int error) {
-                             if (error == 0) return;
-                             summary->failures +=
-                                 std::exchange(summary->labelled, labelled_) != labelled_ ? 1 : 0;
-                             if (summary->failures < kFailuresOfABadBlock)
-                               failed_summaries_.push_back(summary);
-                           });
-  write.repeat = repeat;
-  QueueSummary(std::move(write), summary->order);
-}
-
-void DiskLog::WriteLabel(const std::function<Label()>& make) {
-  const uint64_t saves = saves_;
-  drive_->Post([this, saves, label = make()]() mutable {
-    if (label.number < last_asked_) return;  // Callbacks run in any order.
-    last_asked_ = label.number;
-    last_control_ = label.control;
-    next_label_ = std::move(label);
-    saves_in_next_label_ = saves;
-    ContinueLabels();
-  });
-}
-
-std::optional<KeptLabel> DiskLog::LabelToKeep(LiveSet live, LiveSet used) const {
-  if (away() || last_asked_ == 0 || durable_.durable_number == 0) return std::nullopt;
-  const std::optional<BlockBuffer> frame = EncodeLabel(
-      geometry_, {.control = last_control_, .live = std::move(live), .run = run_, .used = std::move(used)});
-  if (!frame) return std::nullopt;
-  KeptLabel kept = durable_;
-  kept.frame.assign(reinterpret_cast<const char*>(frame->bytes().data()), frame->bytes().size());
-  return kept;
-}
-
-void DiskLog::ContinueLabels() {
-  if (!next_label_ || std::exchange(labelling_, true)) return;
-  const auto label = std::make_shared<Label>(*std::exchange(next_label_, std::nullopt));
-  const Drive::Done end = std::bind_front(&DiskLog::EndLabel, this, label->number, saves_in_next_label_);
-  label->number = last_stored_ = std::max(label->number, last_stored_ + 1);
-  label->run = run_;
-  label->spent = wear_.Spent(owner_.Now());
-  const auto write = [this, label](const Drive::Done& then) {
-    FlushAnd([this, label, then](int error) { error != 0 ? then(error) : WriteLabelFrame(*label, then); })(0);
-  };
-  for (const auto& summary : std::exchange(failed_summaries_, {})) WriteLastSummary(summary, /*repeat=*/true);
-  if (summarized_ < summary_.size() && !summary_is_bad_) return SummarizeAndLabel(write, end);
-  AfterSummaries([write, end](int) { write(end); });
-}
-
-void DiskLog::WriteLabelFrame(const Label& label, const Drive::Done& then) {
-  std::optional<BlockBuffer> frame = EncodeLabel(geometry_, label);
-  if (!frame) {
-    if (label_tried_ == labelled_)
-      spdlog::error("{} is too small to keep its objects through a restart in a pool with so many shards",
-                    name());
-    return then(EFBIG);
-  }
-  bool& in_middle = label_in_middle_.at(label_slot_);
-  if (labels_failed_ >= kFailuresOfABadBlock) {
-    in_middle = !in_middle;
-    labels_failed_ = 0;
-  }
-  in_middle &= frame->bytes().size() <= geometry_.label_blocks / 2 * kBlockBytes;
-  const uint64_t end = in_middle ? geometry_.MiddleOfLabel(label_slot_) : geometry_.EndOfLabel(label_slot_);
-  WriteFrame(end, std::move(*frame), FlushAnd([this, then](int error) {
-               labels_failed_ = error != 0 ? labels_failed_ + 1 : 0;
-               then(error);
-             }));
-}
-
-// A summary that keeps failing, also just after a label has been written, lies in a bad block. Its segment
-// then takes no more objects, and those that it has do not outlive a restart.
-void DiskLog::SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end) {
-  const Drive::Done try_again = [this, write_label, end, segment = segments_begun_.load()](int label_error) {
-    if (label_error != 0 || segment != segments_begun_ || next_block_ == 0) return end(label_error);
-    WriteSummary([this, write_label, end, segment](int error) {
-      if (segment == segments_begun_ && next_block_ != 0) summary_is_bad_ = error != 0;
-      write_label(end);
-    });
-  };
-  WriteSummary([this, write_label, end, try_again](int error) {
-    if (error != 0 && ++summaries_failed_ < kFailuresOfABadBlock) return end(error);
-    summaries_failed_ = 0;
-    write_label(error == 0 ? end : try_again);
-  });
-}
-
-void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {
-  if (error == 0) {
-    label_slot_ = 1 - label_slot_;
-    labelled_ = number;
-    durable_ = {id(), run_, last_stored_};
-    counters_.unlabelled -= saves - saves_labelled_.exchange(saves);
-  } else {
-    summarized_ = 0;
-  }
-  label_tried_ = number;
-  labelling_ = false;
-  ContinueLabels();
-}
-
 void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then) {
   Submit(std::make_shared<Write>(FrameWrite(end, std::move(frame), std::move(then))));
 }
@@ -355,30 +205,13 @@ DiskLog::Write DiskLog::FrameWrite(uint64_t end, BlockBuffer frame, Drive::Done 
           .then = std::move(then)};
 }
 
-// Those of one segment are written one after another.
-void DiskLog::QueueSummary(Write write, Write::Order order) {
-  write.order = order;
-  const bool waits = SummaryUnderWay(write.end()) != nullptr;
-  summaries_.push_back(std::make_shared<Write>(std::move(write)));
-  if (!waits) Begin(summaries_.back(), summaries_);
-}
-
-void DiskLog::AfterSummaries(Drive::Done then) {
-  QueueSummary({.buffer = BlockBuffer(1), .then = std::move(then)}, Write::kAnyOrder);
-}
-
-std::shared_ptr<DiskLog::Write> DiskLog::SummaryUnderWay(uint64_t end) const {
-  const auto found =
-      std::ranges::find_if(summaries_, [&](const auto& each) { return !each->error && each->end() == end; });
-  return found == summaries_.end() ? nullptr : *found;
-}
-
 // Gives what a write should call when it ends. It flushes only after one that succeeded.
 Drive::Done DiskLog::FlushAnd(Drive::Done then) {
   return [this, then = std::move(then)](int write_error) {
     if (write_error != 0) return then(write_error);
-    drive_->Submit({{Drive::Transfer::kFlush}}, Awaited([this, then](int error) {
-                     if (error != 0) NoteWriteError(error);
+    drive_->Submit({{Drive::Transfer::kFlush}}, Awaited([this, then, number = ++flushes_](int error) {
+                     if (error == 0) flushed_ = std::max(flushed_, number);
+                     if (error != 0) ++counters_.errors, Rest(error, labels_fail_);
                      then(error);
                      Pump();
                    }));
@@ -403,8 +236,7 @@ void DiskLog::Begin(const std::shared_ptr<Write>& write, Queue& queue) {
   const Buffer bytes = write->buffer.bytes().first(write->blocks * kBlockBytes);
   std::vector<Drive::Transfer> transfers;
   if (!bytes.empty()) transfers.push_back({Drive::Transfer::kWrite, write->offset, bytes});
-  // Labels cannot be declined, and would leave a small drive no budget for objects.
-  if (write->offset >= geometry_.EndOfLabel(1)) wear_.Spend(bytes.size());
+  wear_.Spend(bytes.size());
   counters_.bytes_written += bytes.size();
   const Drive::Done end = Awaited([this, write, &queue](int error) {
     write->error = error;
@@ -413,8 +245,7 @@ void DiskLog::Begin(const std::shared_ptr<Write>& write, Queue& queue) {
     if (writes_.empty() && !current_) writing_for_ = 0;
     Pump();
   });
-  if (write->order == Write::kLastBlockLast && write->blocks > 1)
-    return SubmitLastBlockLast(transfers[0], end);
+  if (write->places) return SubmitSummary(*write, end);
   if (write->reads.empty()) return drive_->Submit(std::move(transfers), end);
   const auto left = std::make_shared<size_t>(write->reads.size());
   for (const auto& [saving, read] : write->reads) {
@@ -422,21 +253,6 @@ void DiskLog::Begin(const std::shared_ptr<Write>& write, Queue& queue) {
       if (--*left == 0) drive_->Submit(transfers, end);
     });
   }
-}
-
-// Until its last block lands, the drive has the summary before. It counts as one write all the while, so no
-// later summary of its segment can overtake it.
-void DiskLog::SubmitLastBlockLast(const Drive::Transfer& write, const Drive::Done& end) {
-  const auto submit_and = [this, end](const Drive::Transfer& step, const Drive::Done& then) -> Drive::Done {
-    return [this, end, step, then](int error) {
-      writes_still_ = 0;
-      error != 0 ? end(error) : drive_->Submit({step}, then);
-    };
-  };
-  const size_t rest = write.bytes.size() - kBlockBytes;
-  const Drive::Transfer last{Drive::Transfer::kWrite, write.offset + rest, write.bytes.subspan(rest)};
-  drive_->Submit({{Drive::Transfer::kWrite, write.offset, write.bytes.first(rest)}},
-                 submit_and({Drive::Transfer::kFlush}, submit_and(last, end)));
 }
 
 // One that fails costs only its own object's move. From the second such object on, the far side of the log is
@@ -466,11 +282,29 @@ void DiskLog::SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive:
   });
 }
 
-void DiskLog::NoteWriteError(int error) {
+void DiskLog::NoteWriteError(const Write& write, int error) {
   ++counters_.errors;
+  if (bad_places_.insert(geometry_.PlaceAt(write.offset)).second) {
+    ++counters_.bad_segments;
+    spdlog::error("cannot write to {} at byte {}: {}", name(), write.offset, std::strerror(error));
+  }
+  writes_failed_ = std::min(writes_failed_ + 1, kFailedWritesToRest);
+  // A segment's start or summary is tried in other ways first.
+  if (writes_failed_ == kFailedWritesToRest && !write.objects.empty()) Rest(error, objects_fail_);
+}
+
+void DiskLog::Rest(int error, bool& cause) {
   if (!resting())
     spdlog::error("cannot write to {}: {}. What is evicted meanwhile is lost", name(), std::strerror(error));
   resting_until_ = owner_.Now() + kDriveRestsFor;
+  SetFailure(cause, true);
+}
+
+void DiskLog::SetFailure(bool& flag, bool fails) {
+  const bool before = objects_fail_ || labels_fail_;
+  flag = fails;
+  if (before != (objects_fail_ || labels_fail_))
+    before ? --counters_.unwritable_drives : ++counters_.unwritable_drives;
 }
 
 // In order, so that an object's last write is the last to be looked at.
@@ -479,15 +313,18 @@ void DiskLog::Retire(Queue& queue) {
     const std::shared_ptr<Write> write = std::move(queue.front());
     queue.pop_front();
     const int error = *write->error;
-    if (error != 0 && !write->repeat) NoteWriteError(error);
+    if (error != 0) NoteWriteError(*write, error);
     for (const auto& [saving, ends_here] : write->objects) {
       saving->failed |= error != 0;
       if (!ends_here) continue;
       DiskCopy& copy = *saving->job.copy;
+      saving->failed |=
+          !StillHas(copy) || copy.fragments.front().sequence + geometry_.segment_count < segments_begun_;
       copy.id = {run_, saves_};
       if (!saving->failed)
         summary_.push_back(
             {std::move(saving->job.holding), copy.manifest, copy.fragments, copy.id, copy.moved_from});
+      if (!saving->failed) writes_failed_ = 0, SetFailure(objects_fail_, false);
       moves_unflushed_ |= saving->job.from != nullptr;
       ++counters_.unlabelled;
       owner_.Saved(saving->job, !saving->failed);

@@ -4,7 +4,6 @@
 // object only while it copies a buffer's worth, so it never keeps a put from that memory.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <map>
@@ -40,6 +39,8 @@ class DiskLog {
     virtual Pin PinToSave(const DiskCopy& copy) = 0;
     // Follows every job.
     virtual void Saved(const Job& job, bool succeeded) = 0;
+    // The sequence of the segment to begin next, from that one on. Those in between keep what they have.
+    virtual uint64_t NextSegment(const DiskLog& log, uint64_t from) = 0;
     // Some objects are no longer among those that the log StillHas.
     virtual void SegmentReused(DiskLog& log, const Version& for_version) = 0;
     // It has failed its checksums, or lies in bad blocks of a drive that can otherwise be read.
@@ -63,7 +64,7 @@ class DiskLog {
   // Random, and the same in every run, once the drive has been read. Copies of a drive share it.
   uint64_t id() const { return geometry_.log_id; }
   void Wake();
-  // It then takes no object. That is also so for a while after a failed write.
+  // It then takes no object. That is also so for a while after its writes have kept failing.
   bool resting() const { return away() || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
   // Its reads fail, or its reads or writes have hung for 2 s.
   bool failing() const { return failing_ || still_ > kHungAfter || writes_still_ > kHungAfter; }
@@ -75,7 +76,7 @@ class DiskLog {
   // skipped, as is one that a higher number has overtaken.
   void WriteLabel(const std::function<Label()>& make);
   // Once it has stopped. Its last label, with these objects, if it has been given one.
-  std::optional<KeptLabel> LabelToKeep(LiveSet live, LiveSet used) const;
+  std::optional<KeptLabel> LabelToKeep(LiveSet live, Ranks used) const;
   uint64_t labelled() const { return labelled_; }  // The number of the last that this run has made durable,
   uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
   bool has_unlabelled() const { return saves_labelled_ < saves_; }
@@ -84,15 +85,13 @@ class DiskLog {
   std::string name() const { return drive_->name(); }
   void Stop() { drive_->Stop(); }  // It must be, before it is destroyed.
   const Geometry& geometry() const { return geometry_; }
+  uint64_t segments_begun() const { return segments_begun_; }  // With those that were passed over.
   uint64_t segments_of_this_run() const { return segments_of_this_run_; }
   // This becomes false before any of its blocks is written again. So bytes that were read before it was last
   // true are the object's.
-  bool StillHas(const DiskCopy& copy) const { return SegmentsLeftFor(copy) > 0; }
-  // How many more can be begun before it is lost, counting the one that takes its place.
-  uint64_t SegmentsLeftFor(const DiskCopy& copy) const {
-    const uint64_t lost_at = copy.fragments.front().sequence + geometry_.segment_count + 1;
-    return lost_at - std::min<uint64_t>(lost_at, segments_begun_);
-  }
+  bool StillHas(const DiskCopy& copy) const;
+  // How many more can be begun before it may be lost, counting the one that takes its place.
+  uint64_t SegmentsLeftFor(const DiskCopy& copy) const;
 
   // Reads blocks. `check` is then called if they were read and are still the object's, and says whether they
   // are right. `done` says whether all that was so. The owner has heard of it if they are wrong.
@@ -132,18 +131,21 @@ class DiskLog {
     uint64_t blocks_copied = 0;
     bool failed = false;
   };
-  // Adjacent blocks of one segment.
+  // A segment's two.
+  struct SummaryPlaces {
+    uint64_t sequence = 0;
+    int next = 0;
+    uint64_t durable_by = 0;  // The number of the first flush that covers the summary in the other.
+  };
+  // Adjacent blocks of one segment, or a summary.
   struct Write {
-    enum Order { kAnyOrder, kLastBlockLast };  // In which they become durable.
-
     uint64_t offset = 0;
     BlockBuffer buffer;
     size_t blocks = 0;
-    Order order = kAnyOrder;
+    std::shared_ptr<SummaryPlaces> places = nullptr;                     // For a summary.
     std::vector<std::pair<std::shared_ptr<Saving>, bool>> objects = {};  // And whether each ends here.
     // They fill parts of the buffer first.
     std::vector<std::pair<std::shared_ptr<Saving>, Drive::Transfer>> reads = {};
-    bool repeat = false;            // Of one that has already rested the drive.
     std::optional<int> error = {};  // Once it has ended.
     Drive::Done then = {};          // Once those before it in its queue have too.
 
@@ -154,10 +156,9 @@ class DiskLog {
 
   // Of a full segment.
   struct LastSummary {
-    uint64_t sequence = 0;
+    std::shared_ptr<SummaryPlaces> places;
     uint64_t data_blocks = 0;
     std::vector<Listing> listings;
-    Write::Order order = Write::kAnyOrder;
     int failures = 0;       // Each after a label that succeeded,
     uint64_t labelled = 0;  // and that label at the last of them.
   };
@@ -174,6 +175,9 @@ class DiskLog {
   void SubmitReads();
   void EndRead(uint64_t number, const QueuedRead& read, int error);
   void BeginSegment();
+  void GiveUpAndStart(uint64_t sequence);
+  void FindWritableSegment(uint64_t distance, int error);
+  void FailToBegin(int error);
   bool Fill(Write& write);
   bool TakeNext();
   void CopySome(Write& write, size_t most);
@@ -181,23 +185,29 @@ class DiskLog {
   static size_t SummaryBytesOf(const Job& job);
   uint64_t BlocksLeftInSegment() const;
   void WriteSummary(Drive::Done then);
-  void WriteLastSummary(const std::shared_ptr<LastSummary>& summary, bool repeat = false);
+  void WriteLastSummary(const std::shared_ptr<LastSummary>& summary);
   void ContinueLabels();
   void SummarizeAndLabel(const std::function<void(Drive::Done)>& write_label, const Drive::Done& end);
   void WriteLabelFrame(const Label& label, const Drive::Done& then);
+  void TryLabelPlaces(const std::shared_ptr<BlockBuffer>& frame, std::vector<LabelPlace> places, int error,
+                      const Drive::Done& then);
   void EndLabel(uint64_t number, uint64_t saves, int error);
   void NoteMove(const DiskCopy& from, DiskCopy& copy) const;
   void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
   static Write FrameWrite(uint64_t end, BlockBuffer frame, Drive::Done then);
-  void QueueSummary(Write write, Write::Order order);
+  void QueueSummary(const std::shared_ptr<SummaryPlaces>& places, std::span<const Listing> listings,
+                    uint64_t data_blocks, Drive::Done then);
+  void Enqueue(Write write);
   void AfterSummaries(Drive::Done then);
   std::shared_ptr<Write> SummaryUnderWay(uint64_t end) const;
   Drive::Done FlushAnd(Drive::Done then);
   Drive::Done Awaited(Drive::Done done);
-  void NoteWriteError(int error);
+  void NoteWriteError(const Write& write, int error);
+  void Rest(int error, bool& cause);
+  void SetFailure(bool& flag, bool fails);
   void Submit(const std::shared_ptr<Write>& write);
   void Begin(const std::shared_ptr<Write>& write, Queue& queue);
-  void SubmitLastBlockLast(const Drive::Transfer& write, const Drive::Done& end);
+  void SubmitSummary(const Write& write, const Drive::Done& end);
   void SubmitMoveRead(const std::shared_ptr<Saving>& saving, const Drive::Transfer& read, int tries,
                       const std::function<void()>& then);
   void Retire(Queue& queue);
@@ -226,6 +236,7 @@ class DiskLog {
   std::atomic<Time> resting_until_ = kLongAgo;
   std::atomic<Time> spent_until_ = kLongAgo;
   std::atomic<uint64_t> segments_begun_ = 0;
+  std::vector<std::atomic<uint64_t>> begun_as_;  // By place: the sequence that this run last gave it, or 0.
   std::atomic<uint64_t> segments_of_this_run_ = 0;
   std::atomic<uint64_t> bytes_being_read_ = 0;
   std::atomic<int> still_ = 0;
@@ -243,16 +254,18 @@ class DiskLog {
   WearBudget wear_;
   uint64_t next_block_ = 0;  // In the last segment that was begun. 0 once that has ended.
   enum { kNotBegun, kBeginning, kFailedToBegin } next_segment_ = kNotBegun;
-  // Failures of one segment's start, each after a label that succeeded, and that label at the last of them.
-  int starts_failed_ = 0;
-  uint64_t labelled_at_failure_ = 0;
-  bool skipped_ = false;      // No segment has been begun since one was.
+  int writes_failed_ = 0;  // Since an object was last written whole.
+  bool objects_fail_ = false;
+  bool labels_fail_ = false;
+  std::set<uint64_t> bad_places_;
+  uint64_t flushes_ = 0;      // Those that have been begun,
+  uint64_t flushed_ = 0;      // and the number of the last that has succeeded.
   int summaries_failed_ = 0;  // In a row.
   bool summary_is_bad_ = false;
   std::shared_ptr<Saving> current_;
   Queue writes_;     // Those under way, in order.
   Queue summaries_;  // They may wait for a flush, so they are apart from the writes that saves wait for.
-  Write::Order summary_order_ = Write::kAnyOrder;  // Until the open segment has a summary that could be torn.
+  std::shared_ptr<SummaryPlaces> summary_places_;  // Of the open segment.
   std::vector<Listing> summary_;
   size_t summary_bytes_ = kEmptySummaryBytes;  // With those of the objects that are being written.
   size_t summarized_ = 0;                      // The listings that are on the drive.
@@ -260,11 +273,10 @@ class DiskLog {
   uint64_t saves_in_next_label_ = 0;
   std::optional<Label> next_label_;
   bool labelling_ = false;
-  std::array<bool, 2> label_in_middle_ = {};  // By slot.
-  int labels_failed_ = 0;                     // In a row, at one place.
-  int label_slot_ = 0;                        // For the next.
-  uint64_t last_asked_ = 0;                   // The number of the last label that it was given,
-  std::string last_control_;                  // and what was in that.
+  LabelPlace label_place_;                       // Of the last that is durable.
+  std::map<uint64_t, uint64_t> label_failures_;  // By where it would have ended.
+  uint64_t last_asked_ = 0;                      // The number of the last label that it was given,
+  std::string last_control_;                     // and what was in that.
   uint64_t last_stored_ = 0;  // The number on the drive is higher, if the drive came with a higher one.
   KeptLabel durable_;         // Without a frame.
   bool moves_unflushed_ = false;

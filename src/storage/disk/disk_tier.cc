@@ -29,6 +29,12 @@ bool IsWithin(const DiskCopy& copy, uint64_t bytes) {
          1 + with_overhead / (copy.log.geometry().segment_blocks * kBlockBytes);
 }
 
+// At most. Each segment that it lies in keeps room for its manifest.
+uint64_t BytesOnDrive(const Replica& replica, const Geometry& geometry) {
+  const bool long_manifest = replica.overhead > geometry.segment_blocks * kBlockBytes / 16 / kSummaryPlaces;
+  return replica.size + (long_manifest ? replica.size : replica.size / 8);
+}
+
 }  // namespace
 
 DiskTier::DiskTier(const DiskOptions& options, uint64_t log_id, size_t heap_limit, DiskLog::Owner& owner)
@@ -64,11 +70,7 @@ LiveSet DiskTier::LiveOn(const DiskLog& log) {
   return live;
 }
 
-const LiveSet& DiskTier::UsedOn(const DiskLog& log) {
-  LiveSet& used = DriveOf(log).used_ids;
-  used.Trim();
-  return used;
-}
+const Ranks& DiskTier::UsedOn(const DiskLog& log) { return DriveOf(log).retention.WantedIds(); }
 
 bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
   return copy.log.SegmentsLeftFor(copy) <= 1 + copy.log.geometry().segment_count / one_in;
@@ -170,13 +172,11 @@ void DiskTier::CountShare(OnDrive& drive, Entry& entry, bool saved) const {
 
 void DiskTier::DropCopy(Entry& entry) {
   if (entry.saved()) {
-    entry.on_drive.unlink();
     OnDrive& drive = DriveOf(entry.copy->log);
+    drive.retention.Remove(entry.on_drive);
     --drive.count;
     CountShare(drive, entry, false);
     drive.live.Remove(entry.copy->id);
-    drive.used_ids.Remove(entry.copy->id);
-    drive.used.erase({entry.copy->fragments.front().sequence, entry.copy->version});
     --copies_;
     bytes_ -= entry.replica->size;
     heap_bytes_ -= HeapBytesOf(*entry.replica, *entry.copy);
@@ -245,8 +245,7 @@ DiskLog::Job DiskTier::BeginSaving(Replica& replica, const StoredObject& object,
   Requeue(entry, saving_);
   heap_being_saved_ += entry.heap_reserved = HeapBytesFor(AmountOf(replica));
   if (waiting_.amount.count + awaiting_room_.amount.count > 0) Wake(&log);  // The next may suit another.
-  OnDrive& drive = DriveOf(log);
-  drive.moved_ahead -= std::min(drive.moved_ahead, replica.size);
+  DriveOf(log).retention.BeginSaving();
   return {entry.copy, replica.ToHolding()};
 }
 
@@ -255,11 +254,13 @@ Replica* DiskTier::Find(const DiskCopy& copy) const {
   return found != entries_.end() && found->second.copy.get() == &copy ? found->second.replica : nullptr;
 }
 
-void DiskTier::Saved(Replica& replica) {
-  Entry& entry = entries_.at(replica.version);
+void DiskTier::Saved(Replica& replica) { List(entries_.at(replica.version), {replica.last_used}); }
+
+void DiskTier::List(Entry& entry, Retention::Use use) {
+  Replica& replica = *entry.replica;
   OnDrive& drive = DriveOf(entry.copy->log);
   heap_being_saved_ -= std::exchange(entry.heap_reserved, 0);
-  drive.entries.push_back(entry);
+  drive.retention.Add(entry.on_drive, replica, *entry.copy, use);
   ++drive.count;
   CountShare(drive, entry, true);
   drive.live.Add(entry.copy->id);
@@ -269,70 +270,68 @@ void DiskTier::Saved(Replica& replica) {
   Requeue(entry, saved_);
 }
 
-void DiskTier::Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy) {
+void DiskTier::Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy, int rank) {
   Entry& entry = entries_[replica.version];
   if (entry.copy) return;
   entry.replica = &replica;
   entry.copy = std::move(copy);
-  Saved(replica);
+  List(entry, DriveOf(entry.copy->log).retention.UseOfRank(rank));
 }
 
 void DiskTier::NoteUse(const Replica& replica) {
   const DiskPin copy = Open(replica);
   if (!copy) return;
   OnDrive& drive = DriveOf(copy->log);
-  drive.largest_used = std::max(drive.used.empty() ? 0 : drive.largest_used, replica.size);
-  drive.used.emplace(copy->fragments.front().sequence, replica.version);
-  drive.used_ids.Add(copy->id);
+  drive.retention.NoteUse(entries_.at(replica.version).on_drive);
   auto& share = drive.shares.at(replica.mark()).entries;
   share.splice(share.end(), share, share.iterator_to(entries_.at(replica.version)));
 }
 
-// A move overwrites other copies early, so only a save sets moves off. A drive that cannot keep up gives them
-// half of its time.
-Replica* DiskTier::NextToMove(const DiskLog& log, const Replica* next_to_save) {
-  OnDrive& drive = DriveOf(log);
-  if (!std::exchange(drive.moving, false) && next_to_save == nullptr) return nullptr;
-  if (next_to_save == nullptr) drive.moved_ahead = 0;
-  // The largest must still have room for its own move after the save, and the moves of those before it.
-  const uint64_t lead = 2 * drive.largest_used + (next_to_save != nullptr ? next_to_save->size : 0) +
-                        log.geometry().segment_blocks * kBlockBytes;
-  drive.moving = drive.moved_ahead > 2 * lead;  // They go on as soon as nothing waits to be saved.
-  if (drive.used.empty() || drive.moving) return nullptr;
-  const Entry& oldest = entries_.at(drive.used.begin()->second);
-  if (!IsWithin(*oldest.copy, lead)) return nullptr;
-  drive.used.erase(drive.used.begin());
-  drive.moving = true;
-  return oldest.replica;
+bool DiskTier::Expect(const DiskLog& log, const Replica& next_to_save, Time now) {
+  return DriveOf(log).retention.Expect(BytesOnDrive(next_to_save, log.geometry()), log.segments_begun(), now);
+}
+
+Replica* DiskTier::NextToMove(const DiskLog& log) {
+  return DriveOf(log).retention.NextToMove(log.segments_begun());
+}
+
+uint64_t DiskTier::NextSegment(const DiskLog& log, uint64_t from) {
+  return DriveOf(log).retention.NextSegment(from);
 }
 
 DiskLog::Job DiskTier::BeginMoving(const Replica& replica) {
   DiskPin from = Open(replica);
-  DriveOf(from->log).moved_ahead += replica.size;
+  DriveOf(from->log).retention.BeginMoving(entries_.at(replica.version).on_drive);
   auto copy = std::make_shared<DiskCopy>(*from);
   copy->fragments.clear();
   return {std::move(copy), replica.ToHolding(), std::move(from)};
 }
 
 void DiskTier::Moved(Replica& replica, std::shared_ptr<DiskCopy> copy) {
-  DropCopy(entries_.at(replica.version));
-  Adopt(replica, std::move(copy));
+  Entry& entry = entries_.at(replica.version);
+  const Retention::Use use = DriveOf(copy->log).retention.UseOfMoved(entry.on_drive);
+  DropCopy(entry);
+  entry.copy = std::move(copy);
+  List(entry, use);
+}
+
+void DiskTier::NotMoved(const Replica& replica, bool try_again) {
+  Entry& entry = entries_.at(replica.version);
+  DriveOf(entry.copy->log).retention.EndMoving(entry.on_drive, try_again);
 }
 
 // Enough is left that no save sets moves off, and that a later one still has room for them.
-uint64_t DiskTier::FreeBytesOn(const OnDrive& drive) {
+uint64_t DiskTier::FreeBytesOn(const OnDrive& drive) const {
   const Geometry& geometry = drive.log->geometry();
-  const uint64_t left = drive.entries.empty() ? geometry.segment_count
-                                              : drive.log->SegmentsLeftFor(*drive.entries.front().copy);
-  const uint64_t bytes =
-      (left - std::min(left, 2 + geometry.segment_count / 32)) * geometry.segment_blocks * kBlockBytes;
-  return bytes - std::min(bytes, drive.used.empty() ? 0 : drive.largest_used * 17 / 8);
+  const Replica* first = drive.retention.FirstFrom(drive.log->segments_begun());
+  const uint64_t left = first == nullptr ? geometry.segment_count : drive.log->SegmentsLeftFor(*Open(*first));
+  const uint64_t kept = std::max(Retention::kSegmentsAhead, 2 + geometry.segment_count / 32);
+  const uint64_t bytes = (left - std::min(left, kept)) * geometry.segment_blocks * kBlockBytes;
+  return bytes - std::min(bytes, drive.retention.lead() * 17 / 16);
 }
 
-// Each segment that it lies in keeps room for its manifest.
-bool DiskTier::HasRoom(const OnDrive& drive, const Replica& replica) {
-  const bool long_manifest = replica.overhead > drive.log->geometry().segment_blocks * kBlockBytes / 16;
-  return FreeBytesOn(drive) > replica.size + (long_manifest ? replica.size : replica.size / 8);
+bool DiskTier::HasRoom(const OnDrive& drive, const Replica& replica) const {
+  return FreeBytesOn(drive) > BytesOnDrive(replica, drive.log->geometry());
 }
 
 // What fills blocks up can make an object take twice its size, or a little more.
@@ -372,7 +371,9 @@ Replica* DiskTier::NextToLeave(Among among, absl::FunctionRef<bool(const Replica
 
 Replica* DiskTier::OldestOn(const DiskLog* log) const {
   const OnDrive& drive = *std::ranges::find(drives_, log, [](const OnDrive& each) { return each.log.get(); });
-  return drive.entries.empty() ? nullptr : drive.entries.front().replica;
+  const uint64_t next = log->segments_begun();
+  Replica* in_last = drive.retention.FirstFrom(next + log->geometry().segment_count - 1);
+  return in_last != nullptr && !log->StillHas(*Open(*in_last)) ? in_last : drive.retention.FirstFrom(next);
 }
 
 Replica& DiskTier::NextToLoseItsRecord() const {

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "storage/disk/disk_log.h"
+#include "storage/disk/retention.h"
 #include "storage/index/age_order.h"
 
 namespace rangewell::storage {
@@ -67,34 +68,37 @@ class DiskTier {
   Replica* Find(const DiskCopy& copy) const;  // Null if that is no longer its replica's copy.
   void Saved(Replica& replica);
   // For a copy that an earlier run saved. Those of a drive come oldest first. A replica keeps any that it
-  // has.
-  void Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy);
+  // has. `rank` is from its label, and stands in for the time of its last use.
+  void Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy, int rank);
 
-  // A copy that has been used since it was written is moved to the head of its log, just before saves reach
-  // it.
+  // A copy that is wanted, as retention.h has it, stays where it is or is moved to the head of its log.
   void NoteUse(const Replica& replica);
   bool IsTooLateToMove(const Replica& replica) const;  // False if it has no copy.
-  Replica* NextToMove(const DiskLog& log,
-                      const Replica* next_to_save);  // That may be null. It gives each once.
+  // Before each save. False if the drive could take it only over what is wanted.
+  bool Expect(const DiskLog& log, const Replica& next_to_save, Time now);
+  Replica* NextToMove(const DiskLog& log);  // That save must wait until this is null.
+  // A move ends with Moved or NotMoved. Without another try, the copy stays until the log reaches it.
   DiskLog::Job BeginMoving(const Replica& replica);
   void Moved(Replica& replica, std::shared_ptr<DiskCopy> copy);
+  void NotMoved(const Replica& replica, bool try_again);
+  uint64_t NextSegment(const DiskLog& log, uint64_t from);  // For DiskLog::Owner.
 
   std::vector<DiskLog*> logs() const;  // Needs no lock.
   LiveSet LiveOn(const DiskLog& log);
-  const LiveSet& UsedOn(const DiskLog& log);  // Those of them that NoteUse has been told of.
+  const Ranks& UsedOn(const DiskLog& log);  // Those of them that are wanted.
 
   // The outgoing replica whose memory should be taken next, or null.
   enum class Among { kSaved, kSavedOrDeclined, kAllButSaving, kSaving };
   Replica* NextToLeave(Among among, absl::FunctionRef<bool(const Replica&)> must_stay) const;
   Replica* OldestOutgoing(uint64_t mark, absl::FunctionRef<bool(const Replica&)> must_stay) const;
-  // The replica whose copy will be overwritten first on that drive, or null.
+  // A replica whose copy that drive has lost, or else the one that its log will reach first, or null.
   Replica* OldestOn(const DiskLog* log) const;
   // For when the heap is full, so there must be a copy. On the drive that has most, it is the idlest of the
   // namespace whose records are furthest over what its bytes there entitle it to.
   Replica& NextToLoseItsRecord() const;
   // Whether the copy lies in the oldest 1/`one_in` of a full drive.
   static bool IsNearItsEnd(const DiskCopy& copy, uint64_t one_in);
-  // A drive is not sound while it fails reads, or for a while after damage or a failed write. What it has may
+  // A drive is not sound while it fails reads, or for a while after damage or failed writes. What it has may
   // well be lost.
   void NoteUnreadable(const DiskLog& log, Time now) { DriveOf(log).unreadable_at = now; }
   bool IsSound(const DiskLog& log, Time now);
@@ -131,10 +135,10 @@ class DiskTier {
     Queue* queue = nullptr;    // and in which.
     size_t heap_reserved = 0;  // While it is being saved.
     size_t heap_shared = 0;
-    Hook on_drive;  // Once it has been saved,
-    Hook in_share;  // as is this.
+    Retention::Item on_drive;  // Once it has been saved,
+    Hook in_share;             // as is this.
 
-    bool saved() const { return on_drive.is_linked(); }
+    bool saved() const { return in_share.is_linked(); }
   };
   template <Hook Entry::*hook>
   using ListBy = boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, hook>,
@@ -149,22 +153,18 @@ class DiskTier {
   };
   struct OnDrive {
     std::unique_ptr<DiskLog> log;
-    ListBy<& Entry::on_drive> entries = {};  // The oldest first.
+    Retention retention{log->geometry()};
     size_t count = 0;
     std::map<uint64_t, Share> shares = {};  // By mark.
     std::set<std::pair<int64_t, uint64_t>> by_excess = {};
     LiveSet live = {};
-    LiveSet used_ids = {};
-    std::set<std::pair<uint64_t, Version>> used = {};  // With their first segments.
-    uint64_t largest_used = 0;                         // Since there were none.
-    uint64_t moved_ahead = 0;  // The bytes that have been moved, less those that have been saved since.
-    bool moving = false;
     Time unreadable_at = kLongAgo;
   };
 
   OnDrive& DriveOf(const DiskLog& log);
-  static uint64_t FreeBytesOn(const OnDrive& drive);
-  static bool HasRoom(const OnDrive& drive, const Replica& replica);
+  uint64_t FreeBytesOn(const OnDrive& drive) const;
+  bool HasRoom(const OnDrive& drive, const Replica& replica) const;
+  void List(Entry& entry, Retention::Use use);
   void Unqueue(Entry& entry);
   void Await(Entry& entry);
   void Requeue(Entry& entry, Queue& queue);
@@ -173,10 +173,10 @@ class DiskTier {
   void EraseIfIdle(Entry& entry);
 
   DiskCounters counters_;
+  std::map<Version, Entry> entries_;  // Those that are outgoing or have a copy. They outlive their lists.
   std::deque<OnDrive> drives_;
   Queue waiting_, awaiting_room_, saving_, saved_, declined_;
-  AgeOrder outgoing_;                 // But for those that are exempt from their quota.
-  std::map<Version, Entry> entries_;  // Those that are outgoing or have a copy.
+  AgeOrder outgoing_;  // But for those that are exempt from their quota.
   const size_t heap_limit_;
   size_t heap_being_saved_ = 0;
   size_t copies_ = 0;

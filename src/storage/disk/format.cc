@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 #include <ranges>
+#include <utility>
 
 #include "base/crc.h"
 #include "storage/disk/disk.pb.h"
@@ -59,6 +60,7 @@ disk::SegmentStart StartOf(const Geometry& geometry, const SegmentStart& start) 
   stored.set_log_id(geometry.log_id);
   stored.set_sequence(start.sequence);
   stored.set_run(start.run);
+  stored.set_two_summaries(start.two_summaries);
   return stored;
 }
 
@@ -68,13 +70,15 @@ std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& 
   Listing listing{.manifest = Manifest::Parse(std::move(*object.mutable_manifest())),
                   .id = {start.run, object.serial()}};
   if (!listing.manifest || !IsQualifiedKey(object.key()) || object.replicas() > kMaxReplicas ||
-      static_cast<size_t>(object.replica_set_size()) > kMaxReplicas || object.fragments().empty() ||
-      static_cast<uint64_t>(object.fragments_size()) > std::min(geometry.segment_count - 1, sequence) + 1)
+      static_cast<size_t>(object.replica_set_size()) > kMaxReplicas || object.fragments().empty())
     return std::nullopt;
   uint64_t blocks = 0;
-  uint64_t expected = sequence + 1 - object.fragments_size();  // They lie in the segments up to this one.
+  // They lie in ever later segments, up to this one, and all within one pass.
+  if (object.fragments().rbegin()->sequence() != sequence) return std::nullopt;
+  uint64_t earliest = sequence - std::min(sequence, geometry.segment_count - 1);
   for (const disk::Summary::Fragment& fragment : object.fragments()) {
-    if (fragment.sequence() != expected++ || fragment.block() == 0 || fragment.blocks() == 0 ||
+    if (fragment.sequence() < std::exchange(earliest, fragment.sequence() + 1) ||
+        fragment.sequence() > sequence || fragment.block() == 0 || fragment.blocks() == 0 ||
         fragment.block() >= geometry.segment_blocks ||
         fragment.blocks() >= geometry.segment_blocks - fragment.block())
       return std::nullopt;
@@ -111,6 +115,12 @@ Geometry Geometry::For(uint64_t drive_bytes, uint64_t log_id) {
   return {log_id, blocks, usable / blocks, label_blocks};
 }
 
+int RankOf(const ListingId& id, const Ranks& ranks) {
+  int rank = kRanks;
+  while (rank > 0 && !ranks.at(rank - 1).Contains(id)) --rank;
+  return rank;
+}
+
 BlockBuffer Frame(std::string_view message) {
   BlockBuffer frame(BlocksFor(message.size() + sizeof(Trailer)));
   std::ranges::fill(frame.bytes(), std::byte{});
@@ -121,6 +131,17 @@ BlockBuffer Frame(std::string_view message) {
   trailer.checksum = crc::Of(used.first(message.size() + offsetof(Trailer, checksum)));
   std::memcpy(&used[message.size()], &trailer, sizeof trailer);
   return frame;
+}
+
+std::vector<Drive::Transfer> TransfersOf(Drive::Transfer::Direction direction, Buffer frame, uint64_t end,
+                                         uint64_t stride) {
+  if (stride == 1) return {{direction, end - frame.size(), frame}};
+  std::vector<Drive::Transfer> transfers;
+  for (size_t at = 0; at < frame.size(); at += kBlockBytes) {
+    const uint64_t after = frame.size() - at - kBlockBytes;
+    transfers.push_back({direction, end - kBlockBytes - after * stride, frame.subspan(at, kBlockBytes)});
+  }
+  return transfers;
 }
 
 std::optional<uint64_t> BlocksOfFrame(ConstBuffer end) {
@@ -154,7 +175,11 @@ std::optional<BlockBuffer> EncodeLabel(const Geometry& geometry, const Label& la
     }
   };
   add(label.live, *stored.mutable_runs());
-  add(label.used, *stored.mutable_used());
+  used += kBytesBesideBits;
+  for (int i = 1; i < kRanks && used < limit; ++i) stored.add_used_later();
+  for (int i = stored.used_later_size(); i > 0; --i)
+    add(label.used.at(i), *stored.mutable_used_later(i - 1)->mutable_runs());
+  add(label.used[0], *stored.mutable_used());
   return Frame(stored.SerializeAsString());
 }
 
@@ -163,12 +188,15 @@ std::optional<Label> DecodeLabel(ConstBuffer frame, const Geometry& geometry) {
   if (!Parse(frame, stored) || stored.segment_blocks() != geometry.segment_blocks ||
       stored.segment_count() != geometry.segment_count || stored.number() > INT64_MAX)
     return std::nullopt;
+  Ranks used = {SetOf(*stored.mutable_used())};
+  for (int i = 1; i < kRanks && i <= stored.used_later_size(); ++i)
+    used.at(i) = SetOf(*stored.mutable_used_later(i - 1)->mutable_runs());
   return Label{stored.number(),
                std::move(*stored.mutable_control()),
                SetOf(*stored.mutable_runs()),
                stored.log_id(),
                stored.run(),
-               SetOf(*stored.mutable_used()),
+               std::move(used),
                stored.spent()};
 }
 
@@ -179,17 +207,19 @@ BlockBuffer EncodeSegmentStart(const Geometry& geometry, const SegmentStart& sta
 std::optional<SegmentStart> DecodeSegmentStart(ConstBuffer frame, const Geometry& geometry) {
   disk::SegmentStart start;
   const bool ours = Parse(frame, start) && start.log_id() == geometry.log_id && start.sequence() <= INT64_MAX;
-  return ours ? std::optional(SegmentStart{start.sequence(), start.run()}) : std::nullopt;
+  return ours ? std::optional(SegmentStart{start.sequence(), start.run(), start.two_summaries()})
+              : std::nullopt;
 }
 
 size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t places) {
-  return 96 + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() + 24 * places;
+  return kListingBytes + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() +
+         24 * places;
 }
 
 BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
                           std::span<const Listing> listings) {
   disk::Summary summary;
-  for (const auto& [holding, manifest, fragments, id, moved_from, used] : std::views::reverse(listings)) {
+  for (const auto& [holding, manifest, fragments, id, moved_from, rank] : listings) {
     disk::Summary::Object& object = *summary.add_objects();
     object.set_serial(id.serial);
     object.set_key(holding.key);
@@ -214,9 +244,8 @@ BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
       added.set_serial(earlier.serial);
     }
   }
-  disk::Summary end;  // A message's fields may come in any order.
-  *end.mutable_start() = StartOf(geometry, start);
-  return Frame(summary.SerializeAsString() + end.SerializeAsString());
+  *summary.mutable_start() = StartOf(geometry, start);
+  return Frame(summary.SerializeAsString());
 }
 
 std::optional<std::vector<Listing>> DecodeSummary(ConstBuffer frame, const Geometry& geometry,

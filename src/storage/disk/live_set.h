@@ -18,7 +18,8 @@ struct ListingId {
 
 class LiveSet {
  public:
-  // A bit for each serial number from 8 * `first_byte` on.
+  // A bit for each serial number from 8 * `first_byte` on. Several may have one id, so that a copy which
+  // stays where it is for months does not cost a bit for each later one.
   struct Run {
     uint64_t id = 0;
     uint64_t first_byte = 0;
@@ -31,7 +32,7 @@ class LiveSet {
   bool Contains(const ListingId& id) const;
   void Add(const ListingId& id);
   void Remove(const ListingId& id);
-  void Trim();  // Frees what the oldest listings took, once they have been removed.
+  void Trim();  // Frees what listings took that have been removed.
 
   const std::vector<Run>& runs() const { return runs_; }  // In the order in which they were added.
 

@@ -1,4 +1,4 @@
-// Finds what an earlier run left on a drive, with two or three reads for each segment.
+// Finds what an earlier run left on a drive, with three to five reads for each segment.
 #pragma once
 
 #include "storage/disk/rereads.h"
@@ -14,9 +14,15 @@ struct KeptLabel {
   std::string frame;
 };
 
+struct LabelPlace {
+  int slot = 1;
+  bool in_middle = false;
+  bool whole_slot = false;  // The label there takes over half of it.
+};
+
 struct Scanned {
   std::optional<Label> label;  // The later one. Without one the drive counts as empty.
-  int label_slot = 0;
+  LabelPlace label_place = {};
   bool kept = false;  // The drive is as the run before left it, so the label is that run's KeptLabel.
   uint64_t segments_begun = 0;
   // Those that the label names, the oldest first, but for any that are overwritten, or in a summary that

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import resource
 import shutil
 import signal
 import stat
@@ -290,6 +291,29 @@ def test_what_a_bad_disk_held_becomes_a_miss_and_can_be_put_again(start_pool, di
         assert 0 < len(missed) < len(objects) * 2 / 3
         assert pool.put(missed[0], b"again", timeout=PATIENCE)
         assert bytes(pool.read(missed[0], timeout=PATIENCE)) == b"again"
+
+
+def test_a_node_says_that_it_cannot_write_to_its_disks_and_stays_ready(
+    start_pool: Callable[..., LocalPool], disks: Path
+) -> None:
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    assert cluster.get("node:0", "/readyz") == (200, "ok\n")
+    pid = cluster.processes["node:0"]["pid"]
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 100)
+        _, hard = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (MIB, hard))  # Only the labels lie below that.
+        keys = (f"more{i}" for i in range(1 << 30))
+
+        def put_until(text: str) -> bool:
+            pool.put(next(keys), bytes(MIB // 4), timeout=PATIENCE)
+            status, page = cluster.get("node:0", "/readyz")
+            return status == 200 and text in page
+
+        eventually(lambda: put_until("drives that cannot be written: 2"))
+        assert metric(cluster, "disk_unwritable_drives") == 2
+        assert metric(cluster, "disk_bad_segments") > 0
+        assert bytes(pool.read("key0", timeout=PATIENCE)) == objects["key0"]
 
 
 def test_reads_are_right_or_miss_while_the_logs_are_overwritten(start_pool, disks):

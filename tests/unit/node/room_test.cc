@@ -193,7 +193,7 @@ TEST_F(RoomTest, CopiesStopWhenTheAllowanceForTheDrivesRecordsIsFull) {
 }
 
 TEST_F(RoomTest, TheNamespaceThatFillsThatAllowanceLosesOnlyItsOwn) {
-  Start(4 * kMiB, {384 * kMiB});
+  Start(4 * kMiB, {448 * kMiB});
   Put(100);
   name_space_ = "flood";
   size_ = 256 * kKiB;

@@ -1,191 +1,15 @@
-// A Store with drives. The drives do nothing until a test runs them, so each test decides how far they lag.
 #include "node/store_disk.h"
-
-#include <fmt/format.h>
-#include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
-#include <random>
 
-#include "base/part_checker.h"
 #include "node/restart/kept_memory.h"
 #include "node/serve/short_requests.h"
-#include "storage/disk/disk_read.h"
-#include "storage/disk/disk_tier.h"
-#include "storage/fake_drive.h"
+#include "node/store_with_disk.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
 namespace {
-
-using storage::DiskRead;
-using storage::FakeDrive;
-using Bytes = std::vector<std::byte>;
-
-class StoreWithDisk : public testing::Test {
- protected:
-  static constexpr uint64_t kSize = 100'000;
-  static constexpr uint64_t kSizeOfZeros = 9'000'001;  // Such an object takes no room in the sample.
-
-  void Start(uint64_t memory, uint64_t drive_bytes, int drives = 1, double writes_per_day = 1e9) {
-    arena_ = std::move(*Arena::Reserve(memory));
-    store_.emplace(arena_,
-                   Store::Hooks{.on_loss = [] {}, .now = [this] { return now_; }, .on_offer = [](auto&) {}});
-    while (std::ssize(drives_) < drives) drives_.push_back(std::make_shared<FakeDrive>(drive_bytes));
-    store_->AddDrives({{drives_.begin(), drives_.end()}, writes_per_day}, /*log_id=*/100 * ++runs_);
-  }
-
-  void BeginLabels(const std::string& control = "") {
-    ++labels_;
-    for (auto* log : store_->disk()->tier().logs()) store_->disk()->WriteLabel(*log, labels_, control);
-  }
-
-  void Label(const std::string& control = "") {
-    BeginLabels(control);
-    RunDrives();
-  }
-
-  // A label's control has a character for each shard, which is its epoch.
-  static std::vector<Stamp> StampsIn(const std::string& control) {
-    std::vector<Stamp> stamps;
-    for (const unsigned char epoch : control) stamps.push_back({epoch});
-    return stamps;
-  }
-
-  // As after a crash.
-  std::vector<Store::Disk::Recovered> Restart() {
-    BeginRestart();
-    return store_->disk()->EndRecovery();
-  }
-
-  std::set<uint64_t> Saved() {
-    std::set<uint64_t> saved;
-    for (uint64_t i = 0; i < puts_; ++i) {
-      store_->Visit(VersionFor(i), [&](const Replica& replica) {
-        if (store_->disk()->tier().Open(replica)) saved.insert(i);
-      });
-    }
-    return saved;
-  }
-
-  bool AllAreSound() {
-    return std::ranges::all_of(Saved(), [&](uint64_t number) { return ReadFromDisk(number); });
-  }
-
-  static std::string KeyFor(uint64_t number) { return fmt::format("space/{}", number); }
-  static Version VersionFor(uint64_t number) { return NewVersion(KeyFor(number), {0, Scramble(number)}); }
-  static Bytes DataFor(uint64_t number, uint64_t size) {
-    std::vector<uint64_t> words(size / 8 + 1);
-    for (size_t i = 0; i < words.size() && size != kSizeOfZeros; ++i) words[i] = Scramble(number << 32 | i);
-    const ConstBuffer bytes = std::as_bytes(std::span(words)).first(size);
-    return {bytes.begin(), bytes.end()};
-  }
-
-  uint64_t PutAlone(uint64_t size = kSize, const std::string& attributes = "") {
-    const uint64_t number = puts_++;
-    RW_CHECK(number < 10'000);  // What a test is waiting for will not happen.
-    const Version version = VersionFor(number);
-    const Pin object = store_->Begin(KeyFor(number), version, size, cause_);
-    RW_CHECK(object && store_->Grow(version, *object, size, cause_));
-    const Bytes data = DataFor(number, size);
-    const std::byte* next = data.data();
-    object->ForEachBuffer(0, size, [&](Buffer room) {
-      std::copy_n(std::exchange(next, next + room.size()), room.size(), room.data());
-    });
-    std::vector<uint32_t> checksums;
-    for (size_t part = 0; part < object->parts().count(); ++part) checksums.push_back(object->Mark(part));
-    const Manifest::Ptr manifest = Manifest::Make(size, checksums, attributes);
-    RW_CHECK(store_->Seal(version, *object, manifest) &&
-             store_->Publish(KeyFor(number), version, manifest->Digest(), {number}, origin_));
-    return number;
-  }
-
-  // With drives that keep up.
-  uint64_t Put(uint64_t size = kSize, const std::string& attributes = "") {
-    const uint64_t number = PutAlone(size, attributes);
-    RunDrives();
-    return number;
-  }
-
-  void RunDrives() {
-    for (bool busy = true; std::exchange(busy, false);) {
-      for (const auto& drive : drives_) {
-        if (drive->pending.empty() || drive == stalled_) continue;
-        drive->RunOne(random_() % drive->pending.size());
-        busy = true;
-      }
-    }
-  }
-
-  void RunPostsOfStalled() {
-    for (size_t i = 0; i < stalled_->pending.size(); ++i) {
-      if (stalled_->pending[i].first.empty()) stalled_->RunOne(i);
-    }
-  }
-
-  // As DiskLabels does, four times a second.
-  void Tick(int times) {
-    for (; times > 0; --times, RunDrives()) {
-      for (auto* log : store_->disk()->tier().logs()) log->CountStill();
-    }
-  }
-
-  // As Restart, but its scan may take further ticks.
-  void BeginRestart() {
-    const uint64_t memory = store_->capacity();
-    store_.reset();
-    Start(memory, /*drive_bytes=*/0, /*drives=*/0);
-    store_->disk()->Recover(StampsIn, [] {});
-    RunDrives();
-  }
-
-  void PushOut(uint64_t number, uint64_t size = kSize) {
-    while (store_->Peek(VersionFor(number))) Put(size);
-  }
-  storage::DiskPin OnDisk(uint64_t number) { return store_->Open(VersionFor(number), Store::kNoUse).on_disk; }
-  bool Has(uint64_t number) { return store_->Find(VersionFor(number)).has_value(); }
-
-  // Checks the answer as a reader would, and against what was put. False if the read failed.
-  bool Finish(DiskRead& read, uint64_t number, const Manifest& manifest, const std::vector<Extent>& extents) {
-    const Bytes data = DataFor(number, manifest.size());
-    PartChecker checker(manifest);
-    for (SpanWalk<Extent> walk(manifest.parts(), extents); !walk.done();) {
-      if (!read.ready()) read.Release(), RunDrives();
-      if (read.failed()) return false;
-      const Span span = walk.Next();
-      const auto [bytes, residue] = read.Next();
-      RW_CHECK(std::ranges::equal(bytes, ConstBuffer(data).subspan(span.offset, span.length)));
-      RW_CHECK(checker.Check(span, bytes.data(), residue));
-    }
-    return true;
-  }
-
-  bool ReadFromDisk(uint64_t number, std::vector<Extent> extents = {}) {
-    const storage::DiskPin copy = OnDisk(number);
-    if (!copy) return false;
-    if (extents.empty()) extents = {{0, copy->manifest->size()}};
-    DiskRead read(copy, extents);
-    return Finish(read, number, *copy->manifest, extents);
-  }
-
-  uint64_t OffsetOf(uint64_t number) {
-    const storage::Fragment first = OnDisk(number)->fragments[0];
-    return OnDisk(number)->log.geometry().OffsetOf(first.sequence, first.block);
-  }
-
-  Time now_;
-  std::mt19937 random_{1};
-  uint64_t puts_ = 0;
-  Arrival::Cause cause_ = Arrival::kPut;
-  uint64_t runs_ = 0;
-  uint64_t labels_ = 0;
-  Origin origin_{{1, 2}, 1, true};
-  std::vector<std::shared_ptr<FakeDrive>> drives_;
-  std::shared_ptr<FakeDrive> stalled_;
-  std::shared_ptr<Arena> arena_;
-  std::optional<Store> store_;
-};
 
 TEST_F(StoreWithDisk, ASaveThatEndsAfterTheLastLabelDoesNotFreeItsMemory) {
   for (int steps = 1; steps <= 4; ++steps) {
@@ -338,7 +162,10 @@ TEST_F(StoreWithDisk, FailedWritesAndReadsCostOnlyHits) {
   const uint64_t unsaved = Put();
   PushOut(unsaved);
   EXPECT_FALSE(Has(unsaved));
-  EXPECT_EQ(store_->disk_counters()->errors, 1U);
+  const uint64_t errors = store_->disk_counters()->errors;
+  EXPECT_LE(errors, 16U);
+  PushOut(Put());
+  EXPECT_EQ(store_->disk_counters()->errors, errors);  // It rests.
   drives_[0]->write_error = 0;
   now_ += 1min;
   const uint64_t saved = Put();
@@ -576,6 +403,8 @@ class StoreWithTornWrites : public StoreWithDisk {
     for (auto& [offset, earlier] : unflushed_) {
       if (random_() % 2 == 0) lost.emplace_back(offset, &earlier[random_() % earlier.size()]);
     }
+    std::vector<Bytes> noise(garbles_ ? lost.size() : 0, Bytes(storage::kBlockBytes, std::byte{0x5a}));
+    for (size_t i = 0; i < noise.size(); ++i) lost[i].second = &noise[i];
     const auto swap_lost = [&] {
       for (const auto& [offset, block] : lost)
         std::swap_ranges(block->begin(), block->end(), &torn.bytes[offset]);
@@ -608,6 +437,7 @@ class StoreWithTornWrites : public StoreWithDisk {
     }
   }
 
+  bool garbles_ = false;
   std::map<uint64_t, std::vector<Bytes>> unflushed_;  // What each block held before, by offset.
   std::map<uint64_t, std::set<uint64_t>> named_by_;   // By label.
 };
@@ -617,6 +447,12 @@ TEST_F(StoreWithTornWrites, WhatWasLabelledOutlivesALossOfPowerAtAnyMoment) {
   const storage::DiskLog& log = *store_->disk()->tier().logs()[0];
   EXPECT_GT(log.segments_of_this_run(), 3U);
   EXPECT_GT(named_by_.at(log.labelled()).size(), 120U);
+}
+
+TEST_F(StoreWithTornWrites, SoItDoesIfTheBlocksThatWereBeingWrittenAreGarbled) {
+  garbles_ = true;
+  ASSERT_NO_FATAL_FAILURE(PutAmongLabels());
+  EXPECT_GT(named_by_.at(store_->disk()->tier().logs()[0]->labelled()).size(), 120U);
 }
 
 // Its open segment has a labelled summary of several blocks. From then on no flush ends until RunDrives.
@@ -647,6 +483,22 @@ class StoreWithSlowFlushes : public StoreWithDisk {
     for (const size_t before = Saved().size(); Saved().size() == before;) PutSmall();
   }
 
+  // Fills the open segment. Its last summary is then the only thing that the drive has not done.
+  auto TakeLastSummary() {
+    FakeDrive& drive = *drives_[0];
+    const auto& geometry = log().geometry();
+    const uint64_t end = geometry.OffsetOf(log().segments_of_this_run() - 1, geometry.segment_blocks);
+    const auto is_summary = [&](const std::vector<FakeDrive::Transfer>& transfers) {
+      return !transfers.empty() && transfers.back().direction == FakeDrive::Transfer::kWrite &&
+             end - transfers.back().offset <= 2 * storage::kBlockBytes;
+    };
+    while (drive.pending.empty() || !is_summary(drive.pending[0].first))
+      drive.pending.empty() ? void(PutAlone(30'000, std::string(700, 'a'))) : drive.RunOne(0);
+    auto summary = std::move(drive.pending[0]);
+    drive.pending.pop_front();
+    return summary;
+  }
+
   const storage::DiskLog& log() { return *store_->disk()->tier().logs()[0]; }
 };
 
@@ -657,8 +509,7 @@ TEST_F(StoreWithSlowFlushes, SavesGoOnWhileASummaryWaitsAndLabelsWaitForIt) {
   while (puts_ < 400) PutSmall();
   EXPECT_GT(log().segments_of_this_run(), segments + 2);
   for (uint64_t i = 0; i < puts_; ++i) ASSERT_TRUE(Has(i)) << i;
-  EXPECT_EQ(drives_[0]->pending.size(),
-            1U);  // The segment's last summary waits its turn, and no other flushes.
+  EXPECT_EQ(drives_[0]->pending.size(), 2U);  // The label's flush, and that of the segment's last summary.
   EXPECT_EQ(log().labelled(), labels_ - 1);
 
   const std::set<uint64_t> saved = Saved();
@@ -670,12 +521,14 @@ TEST_F(StoreWithSlowFlushes, SavesGoOnWhileASummaryWaitsAndLabelsWaitForIt) {
 
 TEST_F(StoreWithSlowFlushes, ALabelWaitsForAFullSegmentsSummaryAndAHungFlushIsNoticed) {
   FakeDrive& drive = *drives_[0];
-  for (const uint64_t segments = log().segments_of_this_run(); log().segments_of_this_run() == segments;)
-    drive.pending.empty() ? void(PutAlone(30'000, std::string(700, 'a'))) : drive.RunOne(0);
+  auto summary = TakeLastSummary();
   BeginLabels();
   drive.RunOne(drive.pending.size() - 1);  // Before the next segment has anything to summarize.
   RunAllButFlushes();
-  EXPECT_EQ(drives_[0]->pending.size(), 1U);  // Not the label's flush too.
+  EXPECT_EQ(drive.pending.size(), 0U);  // Not the label's flush.
+  drive.pending.push_back(std::move(summary));
+  RunAllButFlushes();
+  EXPECT_EQ(drive.pending.size(), 1U);
   for (int i = 0; i < 10; ++i) store_->disk()->tier().logs()[0]->CountStill();
   EXPECT_TRUE(log().failing());
   RunDrives();
@@ -685,13 +538,11 @@ TEST_F(StoreWithSlowFlushes, ALabelWaitsForAFullSegmentsSummaryAndAHungFlushIsNo
 
 TEST_F(StoreWithSlowFlushes, ASegmentIsNotReusedWhileItsSummaryWaits) {
   const uint64_t segments = log().segments_of_this_run();
-  while (log().segments_of_this_run() == segments) PutSmall();
-  ASSERT_EQ(drives_[0]->pending.size(), 1U);
-  auto flush = std::exchange(drives_[0]->pending, {});
+  auto summary = TakeLastSummary();
   while (puts_ < 1200) PutSmall(), RunDrives();
   EXPECT_EQ(log().segments_of_this_run(), segments + log().geometry().segment_count);
 
-  drives_[0]->pending = std::move(flush);
+  drives_[0]->pending.push_back(std::move(summary));
   RunDrives();
   while (puts_ < 1400) PutSmall(), RunDrives();
   EXPECT_GT(log().segments_of_this_run(), segments + log().geometry().segment_count);
@@ -864,21 +715,21 @@ TEST_F(StoreWithDisk, WhenRecordsFillTheirAllowanceThoseOfUnusedObjectsGoFirst) 
   EXPECT_EQ(OnDisk(0)->fragments.front().sequence, 0);  // It was not moved.
 }
 
-// Objects 30 to 59 have been read, and are about to be carried on.
+// Every third of objects 30 to 119 has been read, and is about to be moved.
 class StoreWithMovesDue : public StoreWithDisk {
  protected:
   StoreWithMovesDue() {
     Start(4 * kMiB, 32 * kMiB);
     while (puts_ < 280) Put();
-    for (uint64_t i = 30; i < 60; ++i) store_->Open(VersionFor(i), Store::kRead);
+    for (uint64_t i = 30; i < 120; i += 3) store_->Open(VersionFor(i), Store::kRead);
   }
 
   std::vector<uint64_t> LostWhenTheLogComesRound() {
     while (puts_ < 440) Put();
-    EXPECT_FALSE(Has(61));
+    EXPECT_FALSE(Has(61) || Has(121));
     EXPECT_EQ(store_->stats().evictions, store_->stats().disk_evictions);
     std::vector<uint64_t> lost;
-    for (uint64_t i = 30; i < 60; ++i) {
+    for (uint64_t i = 30; i < 120; i += 3) {
       if (!ReadFromDisk(i)) lost.push_back(i);
     }
     return lost;
@@ -894,7 +745,7 @@ TEST_F(StoreWithMovesDue, ABadBlockCostsOnlyItsObject) {
 }
 
 TEST_F(StoreWithMovesDue, SoDoSeveralApartOrInARow) {
-  const std::vector<uint64_t> damaged = {35, 40, 45, 46, 47, 48};
+  const std::vector<uint64_t> damaged = {33, 39, 45, 48, 51, 54};
   std::map<uint64_t, uint64_t> bad;  // By offset.
   for (const uint64_t number : damaged) bad[OffsetOf(number)] = number;
   drives_[0]->fails_read = [&](uint64_t offset) { return bad.contains(offset) && Has(bad[offset]); };
@@ -910,44 +761,54 @@ TEST_F(StoreWithMovesDue, AReadThatFailsOnceCostsNothing) {
   EXPECT_TRUE(failed);
 }
 
-TEST_F(StoreWithDisk, MovesWhoseReadsAllFailDoNotOverwriteTheDrive) {
-  Start(4 * kMiB, 32 * kMiB);
-  while (puts_ < 400) Put();
-  for (const uint64_t number : Saved()) store_->Open(VersionFor(number), Store::kRead);
-  const size_t saved = Saved().size();
-  drives_[0]->read_error = EIO;
-  for (int i = 0; i < 60; ++i) Put();
-  EXPECT_GT(Saved().size(), saved * 3 / 4);
-}
-
-TEST_F(StoreWithDisk, NorDoThoseOfADriveThatFailsMostReadsOrReadsOnlyItsLabels) {
-  for (const bool only_labels : {false, true}) {
+// Every other object of its full drive has been read, so they have to be moved.
+class StoreWithUnreadableMoves : public StoreWithDisk {
+ protected:
+  void Fill() {
     store_.reset(), drives_.clear(), puts_ = 0;
     Start(4 * kMiB, 32 * kMiB);
     while (puts_ < 400) Put();
-    for (const uint64_t number : Saved()) store_->Open(VersionFor(number), Store::kRead);
-    const size_t saved = Saved().size();
+    saved_ = Saved();
+    for (const uint64_t number : saved_) {
+      if (number % 2 == 0) store_->Open(VersionFor(number), Store::kRead);
+    }
+  }
+
+  void ExpectItToRestBeforeItOverwritesMuch() {
+    for (int i = 0; i < 60; ++i) Put();
+    EXPECT_TRUE(store_->disk()->tier().logs()[0]->resting());
+    EXPECT_GT(std::ranges::count_if(saved_, [&](uint64_t number) { return Has(number); }),
+              saved_.size() * 3 / 4);
+  }
+
+  std::set<uint64_t> saved_;
+};
+
+TEST_F(StoreWithUnreadableMoves, MovesWhoseReadsAllFailDoNotOverwriteTheDrive) {
+  Fill();
+  drives_[0]->read_error = EIO;
+  ExpectItToRestBeforeItOverwritesMuch();
+}
+
+TEST_F(StoreWithUnreadableMoves, NorDoThoseOfADriveThatFailsMostReadsOrReadsOnlyItsLabels) {
+  for (const bool only_labels : {false, true}) {
+    Fill();
     const uint64_t labels_end = store_->disk()->tier().logs()[0]->geometry().EndOfLabel(1);
     drives_[0]->fails_read = [&](uint64_t offset) {
       return only_labels ? offset >= labels_end : random_() % 4 != 0;
     };
-    for (int i = 0; i < 60; ++i) Put();
-    EXPECT_GT(Saved().size(), saved * 3 / 4) << only_labels;
+    ExpectItToRestBeforeItOverwritesMuch();
   }
 }
 
-TEST_F(StoreWithDisk, NorDoThoseOfALongStretchThoughTheFarSideCanBeRead) {
-  Start(4 * kMiB, 32 * kMiB);
-  while (puts_ < 400) Put();
-  for (const uint64_t number : Saved()) store_->Open(VersionFor(number), Store::kRead);
-  const size_t saved = Saved().size();
+TEST_F(StoreWithUnreadableMoves, NorDoThoseOfALongStretchThoughTheFarSideCanBeRead) {
+  Fill();
   const storage::Geometry& geometry = store_->disk()->tier().logs()[0]->geometry();
   std::set<uint64_t> probed;
   for (uint64_t segment = 0; segment < geometry.segment_count; ++segment)
     probed.insert(geometry.OffsetOf(segment, 0));
   drives_[0]->fails_read = [probed](uint64_t offset) { return !probed.contains(offset); };
-  for (int i = 0; i < 60; ++i) Put();
-  EXPECT_GT(Saved().size(), saved * 3 / 4);
+  ExpectItToRestBeforeItOverwritesMuch();
 }
 
 TEST_F(StoreWithDisk, OneDamagedCopyKeepsNoOtherInMemory) {
@@ -1080,10 +941,10 @@ TEST_F(StoreWithDisk, AFullSegmentsSummaryThatFailsOnceIsWrittenAgain) {
   const storage::DiskLog& log = *store_->disk()->tier().logs()[0];
   const uint64_t end = log.geometry().OffsetOf(1, log.geometry().segment_blocks);
   drives_[0]->unwritable = {end - 1, end};
-  while (!log.resting()) Put();
-  now_ += 1min;
+  while (store_->disk_counters()->errors == 0) Put();
+  EXPECT_FALSE(log.resting());
   Label();
-  EXPECT_FALSE(log.resting());  // A repeat that fails costs no further rest.
+  EXPECT_FALSE(log.resting());
   drives_[0]->unwritable = {};
   Label();
   const std::set<uint64_t> saved = Saved();
@@ -1162,8 +1023,8 @@ TEST_F(StoreWithDisk, NorDoesOneFastSegmentEndItsStall) {
   EXPECT_TRUE(log.stalled());
 }
 
-// A known issue.
-TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsStillNotGivenUp) {
+// A patient reader still gets its objects.
+TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsNotGivenUp) {
   Start(4 * kMiB, 16 * kMiB);
   Put(), PushOut(Put());
   storage::DiskLog& log = OnDisk(0)->log;

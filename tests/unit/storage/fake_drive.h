@@ -38,6 +38,8 @@ class FakeDrive final : public Drive {
       if (direction == Transfer::kWrite && unwritable.first < offset + memory.size() &&
           offset < unwritable.second)
         return done(EIO);
+      if (direction == Transfer::kWrite && fails_write && fails_write(offset, memory.size()))
+        return done(EIO);
       if (direction == Transfer::kRead) std::ranges::copy(place, memory.begin());
       if (direction == Transfer::kWrite && error == 0 && !loses_writes)
         std::ranges::copy(memory, place.begin());
@@ -53,6 +55,7 @@ class FakeDrive final : public Drive {
   std::pair<uint64_t, uint64_t> unwritable;  // The bytes from the first up to the second.
   bool loses_writes = false;
   std::function<bool(uint64_t offset)> fails_read;
+  std::function<bool(uint64_t offset, uint64_t bytes)> fails_write;
 };
 
 }  // namespace rangewell::storage
