@@ -52,6 +52,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [drives-in-doubt.md](drives-in-doubt.md) | Knowing a drive again after a restart, and holding one that does not answer |
 | [named-drives.md](named-drives.md) | Waiting for a drive that is left out |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
+| [what-a-drive-keeps.md](what-a-drive-keeps.md) | An LRU on a log: passing over dense segments, and moving only what is wanted |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
 | [quotas-and-disks.md](quotas-and-disks.md) | Moving a replica must not make a quota evict |
@@ -232,6 +233,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [disk-left-out-for-two-seconds.md](bugs/disk-left-out-for-two-seconds.md): A disk that was left out for 2 s was emptied
 - [disk-reads-all-busy.md](bugs/disk-reads-all-busy.md): Sixteen large readers made every read of a drive fail
 - [disk-settings-depend-on-their-source.md](bugs/disk-settings-depend-on-their-source.md): Disk settings are misread in a file or a variable
+- [do-not-store-was-ignored.md](bugs/do-not-store-was-ignored.md): A request that asked not to be stored was stored
 - [documents-contradict-each-other.md](bugs/documents-contradict-each-other.md): The documents contradict each other (open)
 - [down-left-disks.md](bugs/down-left-disks.md): `rangewell down` left the disks of `up --disk-size` behind
 - [down-stopped-another-pool.md](bugs/down-stopped-another-pool.md): `rangewell down` stopped the nodes of another pool
@@ -386,7 +388,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [many-losses-pass-for-evictions.md](bugs/many-losses-pass-for-evictions.md): Most of a failed drive's replicas are never rebuilt after a takeover
 - [many-ranges-refused.md](bugs/many-ranges-refused.md): Ranges that a small read accepts are refused in a large one
 - [map-guard-repeated-after-a-wipe.md](bugs/map-guard-repeated-after-a-wipe.md): A change to the map landed on a map that its server had never seen
-- [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged (open)
+- [mapped-file-written-unseen.md](bugs/mapped-file-written-unseen.md): A write to a mapped file can leave its time unchanged
 - [mapped-weights-overwritten.md](bugs/mapped-weights-overwritten.md): `cp` over a mapped adapter or model gave other engines wrong tokens
 - [match-of-too-many-objects.md](bugs/match-of-too-many-objects.md): A match raised for a prompt of over 65,536 objects
 - [match-outgrew-a-stat.md](bugs/match-outgrew-a-stat.md): `PrefixCache.match` raised on a chain of many large objects

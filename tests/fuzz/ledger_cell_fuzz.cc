@@ -1,5 +1,6 @@
 // A ledger's disk may damage any cell. One flipped bit is put right, and two are refused.
 #include "fuzzing.h"
+#include "meta/log/cell_checksum.h"
 #include "meta/ownership/stored_map.h"
 #include "wire/pool_map.h"
 
@@ -24,7 +25,7 @@ void Decode(const std::string& key, const std::string& bytes, uint64_t first_bit
 void UseAsMap(const std::string& bytes) {
   wire::PoolMap written;
   if (!written.ParseFromString(bytes)) return;
-  const auto map = meta::StoredMap::In({.cells = {meta::StoredMap::Of(written).cell}}).map;
+  const auto map = meta::StoredMap::In({.cells = {meta::CheckedCell(meta::keys::kMap, written)}}).map;
   for (int shard = 0; map && shard < map->shards_size(); ++shard) {
     const auto* standby = wire::StandbyOf(*map, shard);
     RW_CHECK(standby == nullptr || standby != wire::OwnerOf(*map, shard));

@@ -5,6 +5,11 @@
 
 namespace rangewell::meta {
 
+// Such a release named no generation, and knew only the first.
+inline bool IsOf(const wire::LogHead& head, const wire::Generation& generation) {
+  return head.has_generation() ? head.generation() == generation.id() : generation.number() == 0;
+}
+
 // Whether such a release had yet to finish repairing the log, or to judge it after a restore.
 bool AwaitedARepair(const wire::LogHead& head, const wire::PoolMap& map);
 

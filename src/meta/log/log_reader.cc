@@ -76,7 +76,7 @@ LogReader::Found LogReader::Assemble(uint32_t shard) {
   LogState log;
   const wire::PoolMap& map = membership_.map();
   if (!ParseChecked(cell->second, log.head) || log.head.pool_id() != map.pool_id() ||
-      log.head.generation() != map.generation().id() || AwaitedARepair(log.head, map) ||
+      !IsOf(log.head, map.generation()) || AwaitedARepair(log.head, map) ||
       !std::ranges::all_of(ListsOf(log.head), [&](uint64_t list) { return AddList(log, list); }))
     return {};
   ReadEarlierFormat(log);

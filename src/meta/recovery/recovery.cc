@@ -76,7 +76,10 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
     plan.text +=
         "The leases have run out, so go on only if no other nodes have served since these last did. If you "
         "cannot be sure, add --leases-only.\n";
-  if (plan.halted) plan.text += "A new log will begin. Puts and removes resume about 15 s later.\n";
+  if (plan.halted)
+    plan.text +=
+        "A new log will begin. Puts and removes resume about 15 s later. No meta server may be given an "
+        "earlier copy of the ledger again.\n";
 
   servers_.pool_id = survey.pool_id;
   servers_.servers.clear();

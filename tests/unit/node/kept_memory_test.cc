@@ -324,8 +324,7 @@ TEST(KeptMemory, TheSampleOfVersion1Opens) {
 
     const kept::Control& control = restored->control;
     EXPECT_EQ(control.incarnation(), 42);
-    EXPECT_EQ(control.allegiance().pool_id(), 77);
-    EXPECT_EQ(control.allegiance().ledgers(0).addresses(0), 5);
+    EXPECT_EQ(control.pool().id(), 77);
     EXPECT_EQ(control.shards(0).synced().time(), 1000);
     EXPECT_EQ(control.shards(0).mark().position().index(), 12);
     EXPECT_EQ(control.shards(0).mark().floor().epoch(), 2);

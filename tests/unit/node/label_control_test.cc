@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/disk/format.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -30,53 +31,30 @@ kept::Control ControlWith(int shards, int views) {
   return control;
 }
 
-kept::Shard AsTheSmallestDriveHasIt(const kept::Control& control) {
+TEST(LabelControl, FitsTheSmallestDriveHoweverManyShardsAndViewsThereAre) {
   const auto drive = storage::Geometry::For(storage::kMinDriveBytes, /*log_id=*/1);
-  const std::string encoded = EncodeLabelControl(control, drive);
+  const std::string encoded = EncodeLabelControl(ControlWith(kMaxShards, 30));
   EXPECT_TRUE(storage::EncodeLabel(drive, {1, encoded, {}}));
   const kept::Shard last = *DecodeLabelControl(encoded).shards().rbegin();
   EXPECT_EQ(wire::StampOf(last.last_lease()), kSynced);
-  EXPECT_EQ(last.mark().position().index(), control.shards(0).mark().position().index());
-  return last;
+  EXPECT_EQ(last.mark().position().index(), 30U);
 }
 
-TEST(LabelControl, IsWholeIfItFits) {
-  const kept::Shard shard = AsTheSmallestDriveHasIt(ControlWith(256, 8));
-  EXPECT_EQ(shard.mark().views_size(), 8);
-  EXPECT_EQ(shard.mark().views(0).servers_size(), 2);
+TEST(LabelControl, HasNoOrderToKeepSinceACopyCouldBeOfAnyAge) {
+  kept::Control control = ControlWith(1, 1);
+  control.mutable_shards(0)->set_kept_by_order(true);
+  EXPECT_FALSE(DecodeLabelControl(EncodeLabelControl(control)).shards(0).kept_by_order());
 }
 
-TEST(LabelControl, FitsHoweverManyViewsARollingRestartLeaves) {
-  const kept::Shard shard = AsTheSmallestDriveHasIt(ControlWith(1024, 30));
-  ASSERT_EQ(shard.mark().views_size(), 2);
-  EXPECT_EQ(shard.mark().views(1).id().index(), 30U);
-}
-
-TEST(LabelControl, HasTombstonesOnlyInRoomThatNothingElseNeeds) {
-  for (const int shards : {1, 256, 1024}) {
-    for (const int views : {1, 8}) {
-      kept::Control plain = ControlWith(shards, views);
-      for (kept::Shard& shard : *plain.mutable_shards()) shard.mutable_past()->set_bounds("bounds");
-      kept::Control full = plain;
-      for (kept::Shard& shard : *full.mutable_shards()) shard.mutable_past()->mutable_recent()->resize(2800);
-      for (const uint64_t bytes : {uint64_t{storage::kMinDriveBytes}, uint64_t{1} << 40}) {
-        const auto drive = storage::Geometry::For(bytes, /*log_id=*/1);
-        const std::string without = EncodeLabelControl(plain, drive), with = EncodeLabelControl(full, drive);
-        EXPECT_LE(with.size(), without.size() + 128 * kKiB);
-        EXPECT_LE(with.size(), std::max(without.size(), drive.label_blocks * storage::kBlockBytes / 4));
-        kept::Control stored = DecodeLabelControl(with);
-        EXPECT_TRUE(shards > 1 || stored.shards(0).past().recent() == full.shards(0).past().recent());
-        for (kept::Shard& shard : *stored.mutable_shards()) shard.mutable_past()->clear_recent();
-        EXPECT_TRUE(stored.SerializeAsString() == without);
-      }
-    }
-  }
-}
-
-TEST(LabelControl, ThatHasNoRoomForWitnessesVouchesForNone) {
-  const kept::Shard shard = AsTheSmallestDriveHasIt(ControlWith(kMaxShards, 30));
-  ASSERT_EQ(shard.mark().views_size(), 1);
-  EXPECT_EQ(shard.mark().views(0).size(), 0U);
+TEST(LabelControl, OfAnEarlierReleaseIsDoubtedIfAnyShardWasHeld) {
+  kept::Control control = ControlWith(2, 1);
+  EXPECT_FALSE(DecodeLabelControl(control.SerializeAsString()).doubted());
+  kept::Shard& held = *control.mutable_shards(1);
+  held.set_allocated_hidden_last_lease(held.release_last_lease());
+  const kept::Control read = DecodeLabelControl(control.SerializeAsString());
+  EXPECT_TRUE(read.doubted());
+  EXPECT_EQ(wire::StampOf(read.shards(1).last_lease()), kSynced);
+  EXPECT_TRUE(DecodeLabelControl(EncodeLabelControl(read)).doubted());
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ TEST_P(StoredData, TheDiskAndTheKeptMemoryOfAnEarlierReleaseOpenTogether) {
   const Store::Disk::Recovered found = store.disk()->EndRecovery().at(0);
   kept::Control label;
   ASSERT_TRUE(label.ParseFromString(found.control));
-  EXPECT_EQ(label.allegiance().pool_id(), restored->control.allegiance().pool_id());
+  EXPECT_EQ(label.pool().id(), restored->control.pool().id());
   EXPECT_EQ(label.shards_size(), 4);
   EXPECT_EQ(found.replicas, restored->control.disk_replicas());
   // In 217af9ec only a counter ties the two together, so the owners must judge the label.

@@ -32,6 +32,7 @@ class Clearing : public Story {
 
   void ExpectEmptyBeforeItServes(Program& node) {
     sim->Resume(node);
+    sim->on_call().Attend(/*patient=*/false);
     Until([&] { return node.node->store().leases().CoverAll(node.process->Now()); });
     EXPECT_EQ(node.node->stats().replicas, 0);
   }

@@ -164,6 +164,7 @@ class Disks : public Story {
     last();
     sim->ReplaceLedger(GetParam() % 2 == 0 ? before : LedgerService::Contents());
     RestartMetas();
+    RecoverAndKeep();
     sim->RunFor(kCheckpointed);
   }
 
@@ -173,7 +174,7 @@ class Disks : public Story {
     sim->RunFor(1s);
     wire::LogHead head = Head("k");
     head.clear_drives();
-    head.clear_ends_kept_in();
+    head.clear_generation();
     LedgerService::Contents contents = sim->ledger().contents();
     contents.cells.at(HeadCell("k")) = *meta::CheckedCell(HeadCell("k"), head).value;
     sim->ledger().Replace(std::move(contents));
@@ -192,8 +193,9 @@ class Disks : public Story {
     sim->Pause(witness);
     sim->ReplaceLedger({});
     RestartMetas();
+    RecoverAndKeep();
     sim->RunFor(2 * kCheckpointed);
-    EXPECT_FALSE(holder->InDoubt());
+    EXPECT_FALSE(holder->StaysOut());
     return witness;
   }
 
@@ -477,15 +479,14 @@ TEST_P(Disks, NoneUndoesARemoveThatTheLedgerHasLost) {
   sim->ReplaceLedger(GetParam() % 4 < 2 ? before : LedgerService::Contents());
   RestartMetas();
   StartFromBackup(*holder);
-  AwaitLease(*holder);
-  EXPECT_TRUE(holder->Doubts(version));  // Its last run was a witness.
-  EXPECT_CODE(Read("k", 0, 30s), kMiss);
-  AcceptTheRiskFor("k");
+  EXPECT_FALSE(sim->RunUntil([&] { return HasLease(*holder); }, 30s));
+  EXPECT_FALSE(Read("k", 0, 30s).ok());
+  RecoverAndDrop();
   EXPECT_CODE(Read("k", 0, 30s), kMiss);
   ExpectNeverServed(*holder);
 }
 
-TEST_P(Disks, AnotherPoolsAreEmptiedAndUsed) {
+TEST_P(Disks, ThoseOfAReplacedPoolAreEmptiedAndUsed) {
   BeginWithOneCopy();
   sim->Kill(*holder);
   sim->RestoreLedger(sim->ledger().contents());
@@ -791,6 +792,8 @@ TEST_P(Disks, OneThatHasMovedIsNotTakenForAClone) {
 TEST_P(Disks, OneThatIsLeftOutOutlivesTheLedgerThoughAnotherNodeWasForgotten) {
   LeaveOutAndForgetAnother([] {});
   StartFromBackup(*holder);
+  RecoverAndKeep();
+  sim->RunFor(5s);
   ExpectServed(*holder);
 }
 
@@ -798,14 +801,17 @@ TEST_P(Disks, NorDoesItThenBringBackWhatWasRemoved) {
   LeaveOutAndForgetAnother([&] { EXPECT_CODE(Remove("k"), kOk); });
   StartFromBackup(*holder);
   ExpectNeverServed(*holder);
-  EXPECT_GT(holder->node->stats().disk_replicas, 0U);
+  sim->RunFor(kCheckpointed);
+  EXPECT_GT(holder->node->store().disk_counters()->held_replicas, 0U);
+  EXPECT_CODE(Read("k", 0, 30s), kMiss);
 }
 
 TEST_P(Disks, NorIsItThenDroppedWhileAWitnessIsAway) {
   LeaveOutAndForgetAnother([&] { sim->Kill(*holder); });
   holder->media = backup;
   sim->Start(*holder);
-  AcceptTheRiskFor("k");
+  RecoverAndKeep();
+  sim->RunFor(5s);
   ExpectServed(*holder);
 }
 
@@ -820,17 +826,18 @@ TEST_P(Disks, AWipeAndThenARestoreCostOneThatMissedNoChangeNothing) {
   ASSERT_TRUE(holder->Holds(version));
   sim->Stop(*holder);
   sim->RunFor(kCheckpointed);
-  const auto last_logged = [&] { return wire::StampOf(Head("removed 0").end_of_tombstones().logged()); };
-  const Stamp logged = last_logged();
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(kCheckpointed);
-  EXPECT_EQ(last_logged(), logged);  // With few shards, the witnesses' last batch would hide a later date.
   RestartMetas();
   sim->RunFor(kCheckpointed);
   sim->ReplaceLedger(before);
   RestartMetas();
+  Recover();
   sim->RunFor(kCheckpointed);
   sim->Start(*holder);
+  RecoverAndKeep();
+  sim->RunFor(5s);
   ExpectServed(*holder);
 }
 
@@ -900,7 +907,7 @@ TEST_P(Disks, NoneIsAwaitedAfterAnUpgradeWithAllOfThem) {
   EXPECT_EQ(Head("k").checkpoint().epoch(), Head("k").history().rbegin()->epoch());
 }
 
-TEST_P(Disks, OneThatIsInDoubtIsHeldAloneUntilItsWitnessIsBack) {
+TEST_P(Disks, OneThatIsUnprovedStaysOutAloneUntilItIsKept) {
   BeginWithOneCopy();
   Program& witness = LeaveOutThroughAWipe();
   const std::vector<node::Holding> before = holder->node->store().List();
@@ -912,11 +919,13 @@ TEST_P(Disks, OneThatIsInDoubtIsHeldAloneUntilItsWitnessIsBack) {
   EXPECT_GT(HeldDrives(), 0U);
   EXPECT_CODE(Read("k", 0, 30s), kMiss);
   sim->Resume(witness);
+  sim->RunFor(2s);
+  RecoverAndKeep();
   Until([&] { return HeldDrives() == 0; });
   ExpectServed(*holder);
 }
 
-TEST_P(Disks, OrUntilAnOperatorAcceptsTheRiskAndItThenBringsBackNothingRemoved) {
+TEST_P(Disks, ItThenBringsBackNothingRemoved) {
   BeginWithOneCopy();
   PutUntil([&] { return holder->node->stats().disk_replicas > 2; });
   sim->RunFor(kLabelled);
@@ -924,34 +933,35 @@ TEST_P(Disks, OrUntilAnOperatorAcceptsTheRiskAndItThenBringsBackNothingRemoved) 
   RestartBesideBackup();
   sim->RunFor(kCheckpointed);
   const uint64_t replicas = holder->node->stats().replicas;
-  const auto holds = [](const auto& node) { return node.heartbeat().held_shards() > 0; };
-  EXPECT_TRUE(std::ranges::any_of(Owner("k").meta->Describe().nodes(), holds));
+  EXPECT_TRUE(Owner("k").meta->UnprovedNodes().contains(holder->address));
   EXPECT_CODE(Remove("k"), kOk);
   RestartMetas();
   ChangeOtherKeys();
   EXPECT_GT(HeldDrives(), 0U);
-  Forget("witnesses");
+  RecoverAndKeep();
+  sim->RunFor(5s);
   EXPECT_EQ(HeldDrives(), 0U);
   EXPECT_GT(holder->node->stats().replicas, replicas);
   ExpectNeverServed(*holder);
 }
 
-// A known issue.
-TEST_P(Disks, OneThatWasHeldOnAnotherNodeStillMakesItsNewNodeHold) {
+TEST_P(Disks, OneThatWasOutOnAnotherNodeStaysOutAlone) {
   Program& other = BeginWithKeptMemory();
   sim->RunFor(kCheckpointed);
   sim->Kill(*holder);
   sim->ReplaceLedger({});
   RestartMetas();
+  RecoverAndKeep();
   sim->RunFor(kCheckpointed);
   sim->Start(*holder);
   sim->RunFor(kCheckpointed);
-  ASSERT_TRUE(holder->Doubts(version) && !other.InDoubt());
+  ASSERT_TRUE(HeldDrives() > 0 && !other.StaysOut());
   sim->Kill(*holder);
   backup = std::exchange(holder->media, {});
   ResumeFromBackup(other);
   sim->RunFor(kCheckpointed);
-  EXPECT_TRUE(other.Doubts(Latest("in memory").version));
+  EXPECT_FALSE(other.node->store().Find(version));
+  EXPECT_CODE(Read("in memory", 1), kOk);
 }
 
 TEST_P(Disks, OneThatIsServedAfterAWipeIsNotCalledHeldBesideAnEmptyOne) {
@@ -960,13 +970,16 @@ TEST_P(Disks, OneThatIsServedAfterAWipeIsNotCalledHeldBesideAnEmptyOne) {
   sim->RunFor(kCheckpointed);
   sim->ReplaceLedger({});
   RestartMetas();
+  Recover();
   sim->RunFor(kCheckpointed);
   holder->media.emplace_back();
   sim->Start(*holder);
+  RecoverAndKeep();
+  sim->RunFor(5s);
   ExpectServed(*holder);
   sim->RunFor(3s);
-  const wire::Description pool = Owner("k").meta->Describe();
-  for (const auto& node : pool.nodes()) EXPECT_EQ(node.heartbeat().held_replicas(), 0U);
+  EXPECT_EQ(HeldDrives(), 0U);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
 }
 
 TEST_P(Disks, OneThatWasDrainedIsNotAwaited) {
@@ -1201,16 +1214,17 @@ TEST_P(Disks, ButNotForANodeThatHasRunBesideIt) {
   EXPECT_TRUE(Drain(added).ok());
 }
 
-// A known issue. The repaired log no longer names the drive. The later seeds have no wipe.
-TEST_P(Disks, SoItStillDoesAfterAWipe) {
+// The new log does not name the drive. The later seeds have no wipe.
+TEST_P(Disks, ADrainFailsBesideALeftOutDriveAfterAWipeToo) {
   const bool wiped = GetParam() <= 2;
   BeginWithOneCopy();
   Program& moved = LeaveOutAtANewAddress(/*missing=*/1, /*blank=*/0);
   sim->RunFor(kCheckpointed);
-  if (wiped) sim->ReplaceLedger({});
+  if (wiped) sim->ReplaceLedger({}), Recover();
   sim->RunFor(kCheckpointed);
-  EXPECT_EQ(Drain(moved).ok(), wiped);
+  EXPECT_FALSE(Drain(moved).ok());
   StartFromBackup(moved);
+  if (wiped) RecoverAndKeep(), sim->RunFor(5s);
   ExpectServed(moved);
 }
 
