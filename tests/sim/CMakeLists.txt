@@ -16,7 +16,6 @@ if(TARGET bench_scenarios)
 endif()
 
 file(GLOB_RECURSE stories CONFIGURE_DEPENDS stories/*.cc)
-list(FILTER stories EXCLUDE REGEX "stories/(ownership|repair|changes/restarts)") # TEMPORARY
 add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)
 
