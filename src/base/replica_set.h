@@ -7,7 +7,7 @@
 
 namespace rangewell {
 
-// One run of a node's process. A node that restarts keeps its address, and draws a new incarnation at random.
+// Names one run of a node. A process draws it at random, unless it takes over its predecessor's memory.
 using Incarnation = uint64_t;
 
 // Its size is the number of replicas that the object should have. meta/placement/replica_sets.h says how it

@@ -16,13 +16,12 @@ void AddressChecks::Check(NodeInfo& node) {
   // another runs beside it. The first goes on, since the node may only be slow.
   if (const auto asked = under_way_.find(node.id);
       asked != under_way_.end() && node.reach == NodeInfo::kUnreachable) {
-    const Incarnation run = node.incarnation();
-    asked->second.fresh = Identify(node, run, [this, &node, run](bool answered) {
-      answered ? Conclude(node, run, true) : under_way_.at(node.id).fresh.reset();
+    asked->second.fresh = Identify(node, [this, &node](bool answered) {
+      answered ? Conclude(node, true) : under_way_.at(node.id).fresh.reset();
     });
     return;
   }
-  const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * std::ssize(roster_.nodes()));
+  const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * static_cast<int>(roster_.count_up()));
   if (!node.answering() || loop_.Now() >= node.checked + pause) Ask(node);
 }
 
@@ -53,17 +52,15 @@ AddressChecks::Question& AddressChecks::Ask(NodeInfo& node) {
   Question& question = under_way_[node.id];
   if (question.channel) return question;
   node.checked = loop_.Now();
-  const Incarnation asked = node.incarnation();
-  question.channel =
-      Identify(node, asked, [this, &node, asked](bool answered) { Conclude(node, asked, answered); });
+  question.channel = Identify(node, [this, &node](bool answered) { Conclude(node, answered); });
   return question;
 }
 
-std::unique_ptr<wire::Channel> AddressChecks::Identify(const NodeInfo& node, Incarnation run,
+std::unique_ptr<wire::Channel> AddressChecks::Identify(const NodeInfo& node,
                                                        const std::function<void(bool)>& done) {
   auto channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, credentials_, node.address()),
-      [done, run](wire::Message& answer) {
+      [done, run = node.incarnation()](wire::Message& answer) {
         done(std::ranges::count(answer.response().incarnations(), run) > 0);
       },
       [done](const std::string&) { done(false); });
@@ -74,10 +71,12 @@ std::unique_ptr<wire::Channel> AddressChecks::Identify(const NodeInfo& node, Inc
   return channel;
 }
 
-void AddressChecks::Conclude(NodeInfo& node, Incarnation asked, bool answered) {
+void AddressChecks::Conclude(NodeInfo& node, bool answered) {
   const bool was_out_of_reach = node.out_of_reach();
-  if (node.up() && asked == node.incarnation()) roster_.Checked(node, answered);
-  if (node.out_of_reach() != was_out_of_reach) on_change_();
+  const bool succeeds = answered && node.reach != NodeInfo::kReached &&
+                        roster_.AnyRunAt(node.address(), [&](const NodeInfo& run) { return &run != &node; });
+  if (node.up()) roster_.Checked(node, answered);
+  if (node.out_of_reach() != was_out_of_reach || succeeds) on_change_();
   const auto ended = under_way_.extract(node.id);
   for (const auto& waiting : ended.mapped().waiting) waiting(answered);
 }

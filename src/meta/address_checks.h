@@ -12,7 +12,7 @@ namespace rangewell::meta {
 
 class AddressChecks {
  public:
-  // `on_change` is called when a node has gone out of reach, or come back.
+  // `on_change` is called when a node has gone out of reach, has come back, or has taken another's address.
   AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster, io::Callback on_change)
       : loop_(loop),
         credentials_(std::move(credentials)),
@@ -27,10 +27,6 @@ class AddressChecks {
   // whether `needed` of them have answered.
   void CheckOthers(const std::string& leaver, size_t needed, std::function<void(bool)> done);
 
-  // Asks whether that run answers at the node's address. `done` must destroy the result.
-  std::unique_ptr<wire::Channel> Identify(const NodeInfo& node, Incarnation run,
-                                          const std::function<void(bool answered)>& done);
-
  private:
   struct Question {
     std::unique_ptr<wire::Channel> channel;
@@ -39,7 +35,9 @@ class AddressChecks {
   };
 
   Question& Ask(NodeInfo& node);
-  void Conclude(NodeInfo& node, Incarnation asked, bool answered);
+  // `done` must destroy the result.
+  std::unique_ptr<wire::Channel> Identify(const NodeInfo& node, const std::function<void(bool answered)>& done);
+  void Conclude(NodeInfo& node, bool answered);
 
   io::Loop& loop_;
   access::CredentialsPtr credentials_;

@@ -70,10 +70,18 @@ void Roster::HeardElsewhere(const wire::Heard& nodes) {
   const Time now = loop_.Now();
   for (uint64_t name : nodes.nodes()) {
     const auto known = by_name_hash_.find(name);
+    if (known != by_name_hash_.end()) NoteAlive(nodes_[known->second]);
     if ((known == by_name_hash_.end() || !Hears(nodes_[known->second], now)) &&
         heard_elsewhere_.size() < kMaxNodes)
       heard_elsewhere_[name] = now;
   }
+}
+
+// Word of a run can arrive for a moment after it has ended.
+void Roster::NoteAlive(NodeInfo& node) {
+  if (loop_.Now() - kSilenceLimit < node.succeeded_at) return;
+  node.succeeded_at = kNever;
+  succeeded_.erase(node.id);
 }
 
 bool Roster::StrangerHeardElsewhere() const {
@@ -89,14 +97,24 @@ bool Roster::HeardOfLate(const NodeInfo& node) const {
 }
 
 bool Roster::IsReplaced(const NodeInfo& node) {
-  if (HeardOfLate(node)) return false;
-  const NodeInfo* answering = Find(node.address());
-  return answering->up() && answering->reach == NodeInfo::kReached;
+  const NodeInfo* successor = HeardOfLate(node) ? nullptr : SuccessorOf(node);
+  return successor != nullptr && successor->reach == NodeInfo::kReached;
+}
+
+const NodeInfo* Roster::SuccessorOf(const NodeInfo& node) {
+  const NodeInfo* successor = node.displaced && !node.up() ? Find(node.address()) : nullptr;
+  return successor != nullptr && successor->up() ? successor : nullptr;
+}
+
+bool Roster::AnyRunAt(const std::string& address, const std::function<bool(const NodeInfo&)>& chosen) const {
+  const auto runs = by_address_.find(address);
+  return runs != by_address_.end() &&
+         std::ranges::any_of(runs->second, [&](NodeId id) { return chosen(nodes_[id]); });
 }
 
 const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
   const auto found = by_incarnation_.find(incarnation);
-  return found != by_incarnation_.end() ? &nodes_[found->second] : nullptr;
+  return found != by_incarnation_.end() && !nodes_[found->second].succeeded() ? &nodes_[found->second] : nullptr;
 }
 
 NodeInfo* Roster::Find(const std::string& address) {
@@ -105,20 +123,17 @@ NodeInfo* Roster::Find(const std::string& address) {
   return &nodes_[*std::ranges::find_if(found->second, [&](NodeId id) { return !nodes_[id].displaced; })];
 }
 
-wire::NodeName NodeInfo::NameOf(Incarnation run) const {
+wire::NodeName NodeInfo::Name() const {
   wire::NodeName name;
   name.set_address(address());
-  name.set_seat(heartbeat.seat());
-  name.set_incarnation(run);
-  name.set_host(host);
+  name.set_incarnation(incarnation());
   return name;
 }
 
-NodeInfo* Roster::Enrol(const wire::NodeName& name) {
-  const std::string& address = name.address();
+NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
   if (const auto known = by_address_.find(address); known != by_address_.end()) {
     for (NodeId id : known->second) {
-      if (nodes_[id].heartbeat.seat() == name.seat()) return &nodes_[id];
+      if (nodes_[id].incarnation() == run) return &nodes_[id];
     }
   }
   if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
@@ -126,21 +141,11 @@ NodeInfo* Roster::Enrol(const wire::NodeName& name) {
   NodeInfo& node = nodes_.emplace_back();
   node.id = by_address_[address].emplace_back(static_cast<NodeId>(nodes_.size() - 1));
   node.heartbeat.set_address(address);
-  node.heartbeat.set_seat(name.seat());
-  node.heartbeat.set_incarnation(name.incarnation());
-  node.host = name.host();
-  node.name_hash = StableHash(address) ^ name.seat();
-  by_incarnation_[name.incarnation()] = by_name_hash_[node.name_hash] = node.id;
+  node.heartbeat.set_incarnation(run);
+  node.name_hash = StableHash(address) ^ run;
+  by_incarnation_[run] = by_name_hash_[node.name_hash] = node.id;
   AwardAddress(address);
   return &node;
-}
-
-NodeInfo* Roster::Enrol(const wire::NodeHeartbeat& heartbeat, const std::string& host) {
-  NodeInfo* node = Enrol(NodeInfo{.heartbeat = heartbeat, .host = host}.Name());
-  if (node == nullptr) return nullptr;
-  const Duration uptime = std::chrono::microseconds(std::min(heartbeat.uptime_us(), kLongestUptimeMicros));
-  node->started = loop_.Now() - uptime;
-  return node;
 }
 
 // To the one that last answered at it, even while that is down, since it may only have stalled. Until one
@@ -156,6 +161,9 @@ void Roster::AwardAddress(const std::string& address) {
 }
 
 void Roster::Checked(NodeInfo& node, bool answered) {
+  for (NodeId id : by_address_.at(node.address())) {
+    if (answered && id != node.id && succeeded_.insert(id).second) nodes_[id].succeeded_at = loop_.Now();
+  }
   // The fault may be this server's own, so a further miss counts only if another node has answered meanwhile.
   answers_ += answered ? 1 : 0;
   if (std::exchange(node.answers_at_check, answers_) == answers_ && node.reach != NodeInfo::kUntried &&
@@ -191,14 +199,19 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
   return found != by_host_.end() ? found->second : none;
 }
 
-void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
-  node.was_long_unheard = loop_.Now() >= UnheardForALeaseAt(node);
+void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host, uint64_t uptime_us) {
+  node.was_long_unheard =
+      !AnyRunAt(node.address(), [&](const NodeInfo& run) { return loop_.Now() < UnheardForALeaseAt(run); });
   node.channel = &channel;
   node.forgotten = false;
+  node.farewell = NodeInfo::kNone;
+  node.succeeded_at = kNever;
+  succeeded_.erase(node.id);
   EndRestartAt(node.address());
   ++node.stream;
   ++count_up_;
   ++changes_;
+  node.started = loop_.Now() - std::chrono::microseconds(std::min(uptime_us, kLongestUptimeMicros));
   node.host = host;
   by_host_[host].push_back(&node);
   AwardAddress(node.address());
@@ -213,17 +226,9 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
 void Roster::TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat) {
   connected_since_ = std::min(connected_since(), loop_.Now());
   last_heartbeat_ = node.heartbeat_at = loop_.Now();
-  if (heartbeat.incarnation() != node.incarnation()) {
-    ++changes_;
-    by_incarnation_.erase(node.incarnation());
-    by_incarnation_[heartbeat.incarnation()] = node.id;
-    node.reach = NodeInfo::kUntried;
-    node.checks_missed = node.repairs_failed = 0;
-    node.doubted_at = kLongAgo;
-    AwardAddress(node.address());
-  }
+  NoteAlive(node);
   heartbeat.set_address(node.address());
-  heartbeat.set_seat(node.heartbeat.seat());
+  heartbeat.set_incarnation(node.incarnation());
   node.name_spaces = std::exchange(*heartbeat.mutable_name_spaces(), {});
   node.heartbeat = std::move(heartbeat);
   node.assigned = 0;
@@ -258,8 +263,8 @@ void Roster::EndRestartAt(const std::string& address) {
   for (NodeId id : found->second) nodes_[id].back_by = kLongAgo;
 }
 
-void Roster::SaidGoodbye(NodeInfo& node) {
-  node.stopped_run = node.incarnation();
+void Roster::SaidFarewell(NodeInfo& node, NodeInfo::Farewell farewell) {
+  node.farewell = farewell;
   ++goodbyes_;
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "base/limits.h"
@@ -13,11 +14,11 @@
 
 namespace rangewell::meta {
 
-// A node is the address and the seat that it states, so every server tells nodes apart in the same way.
-// Nothing that a server observes, such as the host that a stream comes from, may have a part in that.
+// A node is one *run*: the address and the incarnation that it states. So every server tells nodes apart in the
+// same way. Nothing that a server observes, such as the host that a stream comes from, may have a part in that.
 //
-// A process that restarts in its seat is the same node with an empty inventory. Any other that advertises the
-// same address is another node, since the first may still be running, with its copies.
+// A process that takes over its predecessor's memory is the same run. Any other is another node, and proves
+// nothing about the one that had its address, which may still be running, with its copies and its leases.
 using NodeId = uint32_t;
 
 struct NodeInfo {
@@ -26,6 +27,8 @@ struct NodeInfo {
 
   // Whether this run of it has answered at its address. See AddressChecks.
   enum Reach : uint8_t { kUntried, kReached, kUnreachable };
+  // What it has said as it ended. Either way its leases and its memory are gone.
+  enum Farewell : uint8_t { kNone, kLeftDisks, kGoodbye };
   // Copies stop at the first check that is missed, but a hiccup, as while a secret changes, must neither stop
   // puts nor start repairs.
   static constexpr int kMaxChecksMissed = 5;
@@ -49,9 +52,10 @@ struct NodeInfo {
   wire::Channel* channel = nullptr;  // Null while the node is down.
   uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.
   Time heartbeat_at = kLongAgo;
-  Incarnation stopped_run = 0;  // The last that said goodbye.
+  Farewell farewell = kNone;
   Time down_since = kLongAgo;
-  bool was_long_unheard = false;  // By any server, for a lease, when its stream opened.
+  bool was_long_unheard = false;  // As was every run at its address, by any server, when its stream opened.
+  Time succeeded_at = kNever;  // Another run has answered at its address, and it has not been heard since.
   Time back_by =
       kLongAgo;  // If it has said that it is restarting, its replicas are not repaired before this.
   Time restart_began = kLongAgo;
@@ -71,6 +75,8 @@ struct NodeInfo {
   PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
+  // It has probably ended. That may hasten a repair, but never a miss or a change.
+  bool succeeded() const { return !up() && succeeded_at != kNever; }
   bool loses_large_packets() const { return inventories_broken > 2; }
   bool answering() const { return reach == kReached && checks_missed == 0; }
   // Nobody can read its replicas, so they are made good as if it had failed. It keeps them all the same.
@@ -86,8 +92,7 @@ struct NodeInfo {
   Incarnation incarnation() const { return heartbeat.incarnation(); }
   bool draining() const { return heartbeat.draining(); }
   const std::string& address() const { return heartbeat.address(); }
-  wire::NodeName Name() const { return NameOf(incarnation()); }
-  wire::NodeName NameOf(Incarnation run) const;
+  wire::NodeName Name() const;
 };
 
 class Roster {
@@ -131,32 +136,35 @@ class Roster {
   // Whether it is not heard, and another node answers at its address.
   bool IsReplaced(const NodeInfo& node);
 
-  // Null if the node has restarted since, or this server has never heard from it.
+  // Null if the run has been succeeded, or this server has never heard of it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;
 
   // The node that is not displaced, or null if the address is unknown.
   NodeInfo* Find(const std::string& address);
-  // The node that sent this heartbeat from that host. Null if it is new and there is no room for it.
-  NodeInfo* Enrol(const wire::NodeHeartbeat& heartbeat, const std::string& host);
+  // The other run that has the node's address, if that is up and this one is not.
+  const NodeInfo* SuccessorOf(const NodeInfo& node);
+  bool AnyRunAt(const std::string& address, const std::function<bool(const NodeInfo&)>& chosen) const;
+  const std::set<NodeId>& succeeded() const { return succeeded_; }  // Those with a `succeeded_at`.
 
-  NodeInfo* Enrol(const wire::NodeName& name);
+  // Null if it is new and there is no room for it.
+  NodeInfo* Enrol(const std::string& address, Incarnation run);
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
   std::deque<NodeInfo>& nodes() { return nodes_; }
 
   const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
   size_t count_up() const { return count_up_; }
-  uint64_t changes() const { return changes_; }  // Nodes have come up, gone down or restarted so often.
+  uint64_t changes() const { return changes_; }  // Nodes have come up or gone down so often.
   uint64_t goodbyes() const { return goodbyes_; }
   size_t hosts() const { return by_host_.size(); }
   uint64_t max_memory() const { return max_memory_; }  // That any node has had.
 
-  void Connected(NodeInfo& node, wire::Channel& channel, const std::string& host);
+  void Connected(NodeInfo& node, wire::Channel& channel, const std::string& host, uint64_t uptime_us);
   void TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat);
   void Disconnected(NodeInfo& node);
-  void SaidGoodbye(NodeInfo& node);
+  void SaidFarewell(NodeInfo& node, NodeInfo::Farewell farewell);
   void SaidRestarting(NodeInfo& node);
   void EndRestartAt(const std::string& address);  // Repairs wait no longer for whatever ran there.
-  // This run of the node has, or has not, answered at its address.
+  // The node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);
   // The repair counts against the node for as long as the result is kept.
   static std::shared_ptr<void> CountRepair(NodeInfo& node, uint64_t size);
@@ -171,6 +179,7 @@ class Roster {
  private:
   static bool Hears(const NodeInfo& node, Time now);
   Time informed_since() const;
+  void NoteAlive(NodeInfo& node);
   void AwardAddress(const std::string& address);
 
   io::Loop& loop_;
@@ -185,6 +194,7 @@ class Roster {
   std::unordered_map<uint64_t, Time> heard_elsewhere_;  // By the hash of its name, if it was not up here.
   std::unordered_map<uint64_t, NodeId> by_name_hash_;
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
+  std::set<NodeId> succeeded_;
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   size_t count_up_ = 0;

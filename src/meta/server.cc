@@ -352,10 +352,7 @@ wire::Message Server::Drain(const wire::Drain& drain) {
 // Each server sees to its own shards, so the operator asks them all.
 void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   const std::string& dead = forget.address();
-  const auto heard = [&](const NodeInfo& node) {
-    return node.address() == dead && roster_.HeardOfLate(node);
-  };
-  if (std::ranges::any_of(roster_.nodes(), heard) ||
+  if (roster_.AnyRunAt(dead, [&](const NodeInfo& run) { return roster_.HeardOfLate(run); }) ||
       std::ranges::count(membership_->map().members(), dead, &wire::Member::address) > 0)
     return respond(wire::ResponseMessage(wire::INVALID, dead + " has just been heard from: stop it first"));
   if (membership_->ledger_lost())
@@ -367,8 +364,10 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   const bool known = shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
   // The operator may be wrong, and a node that is only paused would serve on when it wakes.
-  if (listed != nullptr && listed->stopped_run != listed->incarnation() &&
-      loop_.Now() < listed->heartbeat_at + kLeaseWait)
+  const auto may_have_lease = [&](const NodeInfo& run) {
+    return run.farewell == NodeInfo::kNone && loop_.Now() < run.heartbeat_at + kLeaseWait;
+  };
+  if (roster_.AnyRunAt(dead, may_have_lease))
     return respond(wire::ResponseMessage(wire::RETRY, "the node's last lease has yet to run out"));
   if (listed != nullptr) listed->forgotten = true;
 
@@ -463,12 +462,12 @@ bool Server::NoteSender(Peer& peer, const wire::NodeHeartbeat& heartbeat) {
 void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   Peer& self = peers_.at(peer);
   if (heartbeat.goodbye()) {
-    if (self.node != nullptr) roster_.SaidGoodbye(*self.node);
+    if (self.node != nullptr) roster_.SaidFarewell(*self.node, NodeInfo::kGoodbye);
     return Close(peer, "it has been stopped");
   }
   if (heartbeat.restarting()) {
     if (NodeInfo* node = self.node) {
-      if (!heartbeat.only_disks()) roster_.SaidRestarting(*node);
+      heartbeat.only_disks() ? roster_.SaidFarewell(*node, NodeInfo::kLeftDisks) : roster_.SaidRestarting(*node);
       shards_->ForEach([&](Shard& shard) { shard.tenure().attachments().NoteResignation(node->id); });
     }
     return Close(peer, "it is restarting");
@@ -478,22 +477,12 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   if (self.node != nullptr && shards_->IsOverdue(self.node->id))
     return Close(peer, "it does not answer a shard's new owner");
   if (self.node == nullptr && !stranger && heartbeat.dialed() == address()) {
-    const auto same_seat = [&](const NodeInfo& node) {
-      return node.heartbeat.seat() == heartbeat.seat() && node.address() == heartbeat.address();
-    };
-    // A new server has yet to learn, from the logs or from an owner, of the run that this one may stand for.
-    if (loop_.Now() < roster_.started() + kLease && std::ranges::none_of(roster_.nodes(), same_seat)) {
-      NodeInfo unknown{.host = std::string(HostOf(heartbeat.address()))};
-      unknown.heartbeat.set_address(heartbeat.address());
-      if (MayBeAClone(self, heartbeat, unknown)) return SendHeartbeat(peer);
-    }
-    NodeInfo* node = roster_.Enrol(heartbeat, self.host);
+    NodeInfo* node = roster_.Enrol(heartbeat.address(), heartbeat.incarnation());
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
-    if (MayBeAClone(self, heartbeat, *node)) return SendHeartbeat(peer);
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
     membership_->set_nodes_up(node_peers_.size());
-    roster_.Connected(*node, *self.channel, self.host);
+    roster_.Connected(*node, *self.channel, self.host, heartbeat.uptime_us());
     self.node = node;
   }
   if (self.node != nullptr) {
@@ -509,28 +498,6 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
     }
   }
   SendHeartbeat(peer);
-}
-
-// A node on a clone of a running machine has the original's seat, and would prove that one dead. So a new run
-// waits while the earlier one's stream is open. If it comes from another host, it also waits until it has
-// answered at its address, and for the lease of a run that fell silent.
-bool Server::MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node) {
-  if (heartbeat.incarnation() == node.incarnation()) return false;
-  const bool fell_silent = node.stream != 0 && node.down_since >= node.heartbeat_at + kSilenceLimit;
-  if (node.up() || (fell_silent && peer.host != node.host && loop_.Now() < node.heartbeat_at + kLeaseWait))
-    return true;
-  if (peer.host == node.host || peer.answered == true) return false;
-  if (peer.question) return true;
-  peer.question = address_checks_.Identify(
-      node, heartbeat.incarnation(), [&peer, address = node.address()](bool answered) {
-        if (!answered && !peer.answered.has_value()) {
-          spdlog::error("the node on {} does not answer at {}, and is kept out until it does", peer.host,
-                        address);
-        }
-        peer.answered = answered;
-        peer.question.reset();
-      });
-  return true;
 }
 
 void Server::HeartbeatSoon(NodeId node) {
@@ -625,17 +592,18 @@ bool Server::HasInventory(const std::string& key, Incarnation node) {
          shard->tenure().attachments().StateOf(known->id) == Attachment::kSynced;
 }
 
-// One that is down stays for as long as it costs every change a tombstone, so that it can be forgotten.
+// An address is listed once, by the run that has it. One that is down stays for as long as it costs every change a tombstone, so that it can be forgotten.
 bool Server::IsListed(const NodeInfo& node) const {
   if (node.displaced || node.forgotten) return false;
   if (node.up() || loop_.Now() < node.down_since + kListDownNodesFor) return true;
-  bool listed = false;
-  shards_->ForEach([&](Shard& shard) {
-    listed =
-        listed || (shard.open() && shard.tenure().views().PlaceOf(node.id) != Views::kStranger &&
-                   !shard.tenure().views().IsForgotten(node.id) && !shard.tenure().index()->Knows(node.id));
+  return roster_.AnyRunAt(node.address(), [&](const NodeInfo& run) {
+    bool costs = false;
+    shards_->ForEach([&](Shard& shard) {
+      costs = costs || (shard.open() && shard.tenure().views().PlaceOf(run.id) != Views::kStranger &&
+                        !shard.tenure().views().IsForgotten(run.id) && !shard.tenure().index()->Knows(run.id));
+    });
+    return costs;
   });
-  return listed;
 }
 
 std::set<std::string> Server::UnprovedNodes() const {

@@ -54,8 +54,6 @@ class Server {
     NodeInfo* node = nullptr;                 // If this is a node's stream.
     std::optional<int64_t> node_clock_ns;     // In its latest heartbeat, even if it stays out.
     bool follows_map = false;                 // It has asked for the map.
-    std::unique_ptr<wire::Channel> question;  // See MayBeAClone.
-    std::optional<bool> answered;
     // These are from that heartbeat too.
     std::string node_address;
     Incarnation incarnation = 0;
@@ -68,7 +66,6 @@ class Server {
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   bool IsListed(const NodeInfo& node) const;
-  bool MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node);
   void FollowMap();
   wire::Message MapMessage() const;
   wire::PoolMap PublicMap() const;

@@ -17,9 +17,6 @@ struct Config {
   std::string advertise;           // The address that others use. Empty means the one it listens on.
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
   std::string domain;              // No two replicas share one. Empty means the advertised host.
-  // Names the kernel's table of ports, in which only one process at a time can listen on `listen`. A node
-  // that does so has therefore outlived the one that did before. Empty means that this cannot be known.
-  std::string network_stack = {};
   uint64_t memory = 0;
   // It shares no memory with the clients on its host, so none of them can keep any. It is off because a read
   // or a put through shared memory costs 0.6 of the processor time. Turn it on in a pool without a secret if

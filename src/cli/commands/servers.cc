@@ -13,7 +13,6 @@
 
 #include "base/ids.h"
 #include "cli/commands.h"
-#include "cli/network_stack.h"
 #include "cli/pool_id.h"
 #include "cli/settings/addresses.h"
 #include "cli/settings/memory_limit.h"
@@ -173,7 +172,6 @@ Status RunNode(const NodeOptions& options) {
   if (Status fits = CheckMemoryFits(config.memory, 1, options.disks.size());
       !fits.ok() && !options.overcommit)
     return fits;
-  config.network_stack = NetworkStack();
   if (config.domain.empty()) config.domain = DefaultDomain();
   const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();

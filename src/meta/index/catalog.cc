@@ -153,10 +153,16 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
 }
 
+bool Catalog::SuccessorIsListing(const NodeInfo& node) const {
+  const NodeInfo* successor = services_.roster.SuccessorOf(node);
+  return successor != nullptr && successor->heartbeat.has_disks() && !attached(successor->id);
+}
+
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;
   if (tenure_.views().IsForgotten(node.id)) return kLongAgo;
+  if (index().Knows(node.id) && SuccessorIsListing(node)) return services_.loop.Now() + kLease;
   if (tenure_.views().PlaceOf(node.id) == Views::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
   return node.stream > 0 || tenure_.views().HasResigned(node.id)

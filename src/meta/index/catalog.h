@@ -67,6 +67,8 @@ class Catalog {
   Standing StandingOf(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
   Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.
+  // The node is down, and another run at its address has yet to list what it has found on the disks.
+  bool SuccessorIsListing(const NodeInfo& node) const;
   // As UnheardOf, for a change, which also passes by the disks that may name an earlier version.
   Unheard UnheardForChange(std::string_view key, const Entry* entry) const;
   // Why a change cannot begin, if waiting a moment will not help.

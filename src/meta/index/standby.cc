@@ -120,9 +120,8 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   if (changes.first_node() > link.nodes.size() || changes.whole_size() != changes.terms_size()) return false;
   link.nodes.resize(changes.first_node());
   for (const wire::NodeName& name : changes.nodes()) {
-    const NodeInfo* node = roster_.Enrol(name);
+    const NodeInfo* node = roster_.Enrol(name.address(), name.incarnation());
     if (node == nullptr) return false;
-    if (std::ranges::count(link.nodes, node->id) > 0) link.named_twice.insert(node->id);
     link.nodes.push_back(node->id);
   }
 
@@ -159,9 +158,7 @@ bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index
   const auto unnamed = [&](uint32_t node) { return node >= link.nodes.size(); };
   if (change.key().empty()) {
     if (unnamed(change.node())) return false;
-    // An owner that has two numbers for one node does not know all that it holds under either.
-    const NodeId node = link.nodes[change.node()];
-    index.SetKnown(node, change.known() && !link.named_twice.contains(node));
+    index.SetKnown(link.nodes[change.node()], change.known());
     return true;
   }
   if (std::ranges::any_of(change.nodes(), unnamed) || std::ssize(change.states()) != change.nodes_size())

@@ -54,7 +54,6 @@ class Standby {
     std::unique_ptr<wire::Caller> caller;
     std::unique_ptr<io::Timer> retry;
     std::vector<NodeId> nodes = {};  // By the owner's numbers for them.
-    std::set<NodeId> named_twice = {};
   };
 
   void Ask(uint64_t owner);

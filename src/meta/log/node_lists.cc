@@ -17,7 +17,7 @@ NodeListPtr NodeLists::Make(NodeList::Members members, NodeList::Drives drives) 
       std::make_shared<NodeList>(NodeList{loop_.Random() | 1, std::move(members), std::move(drives)});
   wire::NodeNames names;
   for (const NodeList::Member& member : list->members)
-    *names.add_nodes() = roster_[member.node].NameOf(member.incarnation);
+    *names.add_nodes() = roster_[member.node].Name();
   for (const NodeList::Drive& drive : list->drives) {
     wire::NodeNames::Drive& name = *names.add_drives();
     name.set_id(drive.id);
@@ -34,9 +34,9 @@ NodeListPtr NodeLists::Parse(const ledger::Cell& cell) {
   if (!ParseChecked(cell, names)) return nullptr;
   const auto list = std::make_shared<NodeList>(NodeList{keys::LastNumberOf(cell.key), {}});
   for (const wire::NodeName& name : names.nodes()) {
-    NodeInfo* node = roster_.Enrol(name);
+    NodeInfo* node = roster_.Enrol(name.address(), name.incarnation());
     if (node == nullptr) return nullptr;
-    list->members.push_back({node->id, name.incarnation()});
+    list->members.push_back({node->id});
   }
   std::ranges::sort(list->members);
   for (const wire::NodeNames::Drive& name : names.drives())

@@ -14,7 +14,6 @@ namespace rangewell::meta {
 struct NodeList {
   struct Member {
     NodeId node = 0;
-    Incarnation incarnation = 0;
 
     auto operator<=>(const Member&) const = default;
   };

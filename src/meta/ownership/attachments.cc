@@ -35,7 +35,7 @@ void Attachments::Prompt(Attachment::State state) const {
 }
 
 bool Attachments::IsMember(const LogState& log, const wire::View& view, const NodeInfo& node) const {
-  return std::ranges::binary_search(log.Nodes(view.members()), NodeList::Member{node.id, node.incarnation()});
+  return std::ranges::binary_search(log.Nodes(view.members()), NodeList::Member{node.id});
 }
 
 void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeartbeat& heartbeat) {
@@ -153,8 +153,7 @@ bool Attachments::HasWitness() const {
 bool Attachments::GatherMember() {
   const uint64_t index = log_.landed().position().index();
   auto in_touch = log_.counted().LatestMembers() | std::views::filter([&](const NodeList::Member& member) {
-                    return StateOf(member.node) >= Attachment::kReported &&
-                           services_.roster[member.node].incarnation() == member.incarnation;
+                    return StateOf(member.node) >= Attachment::kReported;
                   }) |
                   std::views::transform(&NodeList::Member::node);
   if (in_touch.empty() ||

@@ -15,7 +15,7 @@ bool IsDrained(const NodeInfo& node) {
   return node.draining() && node.heartbeat.replicas() + node.heartbeat.incoming() == 0;
 }
 
-bool SaidGoodbye(const NodeInfo& node) { return !node.up() && node.stopped_run == node.incarnation(); }
+bool SaidGoodbye(const NodeInfo& node) { return !node.up() && node.farewell == NodeInfo::kGoodbye; }
 
 NodeList::Drive PlaceholderFor(const NodeInfo& node, Incarnation run) {
   const uint64_t address = StableHash(node.address());
@@ -122,7 +122,8 @@ void NamedDrives::AddPlaceholders() {
   NodeList::Drives named = Named();
   const auto add = [&](uint64_t list) {
     for (const NodeList::Member& member : log.Nodes(list)) {
-      const Drive placeholder = PlaceholderFor(services_.roster[member.node], member.incarnation);
+      const NodeInfo& node = services_.roster[member.node];
+      const Drive placeholder = PlaceholderFor(node, node.incarnation());
       if (std::ranges::count(named, placeholder.address, &Drive::address) == 0) named.push_back(placeholder);
     }
   };

@@ -107,11 +107,18 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
   if (IsOnlyFromDisk(report)) {
-    // Changes leave tombstones for it, on the roster or not. If it has been silent for a lease, what the
-    // index lacks has been a miss already, and no call need wait for its inventory.
+    // Changes leave tombstones for it, on the roster or not. If its address has been silent for a lease, or
+    // the index has listed an earlier run there, what that lacks has been a miss already, and no call need wait
+    // for its inventory.
+    const auto was_listed = [&](const NodeInfo& run) {
+      return index_->Knows(run.id) && views_.PlaceOf(run.id) != Views::kStranger;
+    };
+    const auto is_awaited = [&](const NodeInfo& run) {
+      return views_.PlaceOf(run.id) == Views::kMember || views_.HasResigned(run.id);
+    };
     const bool was_silent = node.was_long_unheard && services_.loop.Now() >= views_.began() + kLeaseWait &&
-                            views_.PlaceOf(node.id) != Views::kMember && !views_.HasResigned(node.id);
-    if (was_silent) NoteKnown(node.id);
+                            !services_.roster.AnyRunAt(node.address(), is_awaited);
+    if (was_silent || services_.roster.AnyRunAt(node.address(), was_listed)) NoteKnown(node.id);
     return;
   }
   if (!report.kept_by_order() && !views_.IsOnRoster(node, MemorySyncedOf(report)))
@@ -129,6 +136,7 @@ void Tenure::EndInventory(NodeId node) {
   attachments_[node].listed = services_.loop.Now();
   NoteKnown(node);
   services_.heartbeat_soon(node);
+  if (attachments_[node].from_disk) views_.NoteSuccessorListed();
 }
 
 void Tenure::EndTrial(NodeId node) {

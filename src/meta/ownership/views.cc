@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kPausePerView = 25ms;
 constexpr int kViewsWithoutPause = 4;
 constexpr Duration kLogProgressEvery = 1min;
+constexpr Duration kSucceededRunsKeptFor = 10min;
 constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
 
 // False if some cannot be named.
@@ -26,19 +27,14 @@ bool AllMembers(const LogState& log, const std::function<bool(NodeId)>& passes) 
   });
 }
 
-void RemoveRunsFromViews(LogState& log, NodeLists& lists,
-                         const std::function<bool(const NodeList::Member&)>& chosen) {
+void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
   for (wire::View& view : *log.head.mutable_views()) {
     NodeList::Members rest = log.Nodes(view.members());
-    const size_t count = std::erase_if(rest, chosen);
+    const size_t count = std::erase_if(rest, [&](const NodeList::Member& member) { return chosen(member.node); });
     if (count == 0) continue;
     view.set_gone(static_cast<uint32_t>(view.gone() + count));
     view.set_members(log.Keep(lists.Make(std::move(rest))));
   }
-}
-
-void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
-  RemoveRunsFromViews(log, lists, [&](const NodeList::Member& member) { return chosen(member.node); });
 }
 
 }  // namespace
@@ -65,7 +61,7 @@ void Views::Recount() {
   const auto note = [&](const LogState& log, uint64_t list, Place place, bool forgotten = false) {
     if (list == 0) unnamed_ = place;
     for (const NodeList::Member& member : log.Nodes(list))
-      places_[member.node] = {place, member.incarnation, &log == &log_.draft(), forgotten};
+      places_[member.node] = {place, &log == &log_.draft(), forgotten};
   };
   for (const LogState* log : {&log_.counted(), &log_.draft()}) {
     for (const auto& absence : log->head.absences())
@@ -93,17 +89,13 @@ bool Views::IsAmongUnnamed(Stamp synced) const {
 
 // One that the draft has struck off will soon get no tombstones.
 bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
-  const auto same_run = [&](const Listed& each) {
-    return each.welcome() && each.incarnation == node.incarnation();
-  };
-  return (node.id < places_.size() && places_[node.id].welcome()) || IsAmongUnnamed(synced) ||
-         std::ranges::any_of(places_, same_run);
+  return IsWelcome(node.id) || IsAmongUnnamed(synced);
 }
 
 bool Views::Advance() {
   Roster& roster = services_.roster;
   if (std::exchange(goodbyes_, roster.goodbyes()) != roster.goodbyes()) {
-    StrikeOff([&](NodeId node) { return roster[node].stopped_run == places_[node].incarnation; });
+    StrikeOff([&](NodeId node) { return roster[node].farewell == NodeInfo::kGoodbye; });
   }
   const bool settled = Propose();
   if (const wire::View* current = log_.CurrentView(log_.counted())) {
@@ -111,6 +103,7 @@ bool Views::Advance() {
     Release(*current);
     Retire(*current);
   }
+  EndSucceededRuns();
   DropForgotten();
   Trim();
   return !settled || log_.draft().head.views_size() > 1;
@@ -122,7 +115,7 @@ NodeList::Members Views::WantedMembers() const {
   NodeList::Members members;
   for (const NodeInfo& node : services_.roster.nodes()) {
     if (attachments_.StateOf(node.id) >= Attachment::kReported && !attachments_.IsStuck(node.id))
-      members.push_back({node.id, node.incarnation()});
+      members.push_back({node.id});
   }
   if (log.head.views().empty()) return members;
   for (const NodeList::Member& member : log.Nodes(log.head.views().rbegin()->members())) {
@@ -276,7 +269,7 @@ void Views::Release(const wire::View& current) {
   Time granted = began_;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
     if (!attachments_[node].resigned || PlaceOf(node) != kMember || may_get_lease(node)) continue;
-    leaving.push_back({node, places_[node].incarnation});
+    leaving.push_back({node});
     granted = std::max(granted, attachments_[node].granted);
   }
   if (leaving.empty()) return;
@@ -320,11 +313,6 @@ void Views::Retire(const wire::View& current) {
         AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns), Leaving::kSilent);
       closings_.erase(wire::TagOf(view));
       log.head.mutable_views()->DeleteSubrange(i, 1);
-      // Their earlier runs are dead, and in an older view would now pass for the latest.
-      RemoveRunsFromViews(log, services_.lists, [&](const NodeList::Member& run) {
-        return std::ranges::binary_search(leaving, run.node, {}, &NodeList::Member::node) &&
-               !std::ranges::binary_search(leaving, run);
-      });
       retired = true;
       continue;
     }
@@ -343,6 +331,35 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
   RemoveFromViews(log, services_.lists, struck);
   EndAbsences(log, services_.lists, struck);
   Changed();
+}
+
+// A run that left only its disks has ended, and is awaited only until they are back. Any other may be the
+// original of a clone, so it stays absent for a while, unless it would crowd nodes that are only away out of
+// the log. Its drives stay named either way.
+void Views::EndSucceededRuns() {
+  Roster& roster = services_.roster;
+  const Time now = services_.loop.Now();
+  if (now < runs_seen_to_ + kHeartbeatInterval / 2) return;
+  runs_seen_to_ = now;
+  const auto has_ended = [&](NodeId node) {
+    const NodeInfo* successor = roster.SuccessorOf(roster[node]);
+    return roster[node].farewell == NodeInfo::kLeftDisks && IsWelcome(node) && successor != nullptr &&
+           attachments_.StateOf(successor->id) == Attachment::kSynced && !successor->heartbeat.awaits_drive();
+  };
+  if (std::ranges::any_of(roster.succeeded(), has_ended)) StrikeOff(has_ended);
+
+  const bool crowded = 2 * CountAbsent(log_.draft()) > MostAbsent();
+  const auto is_overdue = [&](NodeId node) {
+    return PlaceOf(node) == kAbsent && IsWelcome(node) && roster[node].succeeded() &&
+           (crowded || now >= roster[node].succeeded_at + kSucceededRunsKeptFor) &&
+           now >= roster.UnheardForALeaseAt(roster[node]);
+  };
+  if (std::ranges::any_of(roster.succeeded(), is_overdue)) ForgetNodes(is_overdue);
+}
+
+size_t Views::MostAbsent() const {
+  const auto& views = log_.draft().head.views();
+  return std::max<size_t>(kAbsentNodesKept, views.empty() ? 0 : views.rbegin()->size());
 }
 
 bool Views::Names(const std::string& address) const {
@@ -382,7 +399,7 @@ void Views::ForgetNodes(const std::function<bool(NodeId)>& named) {
   Stamp left;
   for (NodeId node = 0; node < places_.size(); ++node) {
     if (!chosen(node)) continue;
-    nodes.push_back({node, places_[node].incarnation});
+    nodes.push_back({node});
     if (PlaceOf(node) == kMember)
       left = std::max(left, StampAt(log_.epoch(), std::max(began_, attachments_[node].granted) + 1ns));
   }
@@ -447,7 +464,8 @@ void Views::DropForgotten() {
     if (absence.forgotten()) left = std::max(left.value_or(Stamp()), wire::StampOf(absence.left()));
   }
   if (!left) return;
-  if (*left > log.floor() && !tombstones_.full() && !OthersWereSyncedSince(*left)) return;
+  const bool needs_room = tombstones_.full() || 2 * CountAbsent(log) > MostAbsent();
+  if (*left > log.floor() && !needs_room && !OthersWereSyncedSince(*left)) return;
   log_.Amend().RaiseFloor(*left);
   DropForgottenUpToFloor(log_.Amend());
   Changed();
@@ -466,8 +484,7 @@ void Views::Trim() {
   const LogState& log = log_.draft();
   Stamp limit = StampAt(log_.epoch(), before);
   const auto wanted_base = [&] {
-    const bool too_many =
-        CountAbsent(log) > std::max<size_t>(kAbsentNodesKept, log.head.views().rbegin()->size());
+    const bool too_many = CountAbsent(log) > MostAbsent();
     return std::max(tombstones_.BaseToFit(limit),
                     too_many && EarliestAbsence(log) <= limit ? EarliestAbsence(log) : Stamp());
   };

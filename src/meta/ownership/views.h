@@ -4,6 +4,7 @@
 // logs a new one whenever they change. An older view is *closed* once no poll of it can succeed, and is
 // *retired* from the log when the last leases under it have run out. A node that is then in no view is
 // *absent*: changes go on without it, and leave tombstones. Members and absent nodes are the *roster*.
+// Each run of a node is on it by itself.
 #pragma once
 
 #include <map>
@@ -27,6 +28,7 @@ class Views {
   Time began() const { return began_; }
   // Called only while the shard is open and its owner confirmed. Says whether anything awaits the clock.
   bool Advance();
+  void NoteSuccessorListed() { runs_seen_to_ = kLongAgo, on_change_(); }
 
   Place PlaceOf(NodeId node) const { return node < places_.size() ? places_[node].place : kStranger; }
   // Of the nodes of earlier generations, which no log names.
@@ -49,7 +51,6 @@ class Views {
  private:
   struct Listed {
     Place place = kStranger;
-    Incarnation incarnation = 0;  // The latest.
     bool in_draft = false;
     bool forgotten = false;
 
@@ -73,8 +74,10 @@ class Views {
   void Retire(const wire::View& current);
   void Release(const wire::View& current);
   void StrikeOff(const std::function<bool(NodeId)>& gone);
+  void EndSucceededRuns();
   void ForgetNodes(const std::function<bool(NodeId)>& named);
   bool ForgetUnnamed();
+  size_t MostAbsent() const;
   bool OthersWereSyncedSince(Stamp stamp) const;
   void DropForgotten();
   void ShutOutStrangers();
@@ -91,6 +94,7 @@ class Views {
   Place unnamed_ = kStranger;
   uint64_t changes_ = 0;
   Time proposed_ = kLongAgo;
+  Time runs_seen_to_ = kLongAgo;
   // These two spare Advance its passes over the nodes.
   std::optional<uint64_t>
       complete_at_;            // The roster's changes, when the view had just the nodes that are up.

@@ -16,6 +16,7 @@ bool MayHaveShrunkByMistake(const Entry& entry, const Copy& outsider) {
 }  // namespace
 
 Time GraceEnds(const NodeInfo& node) {
+  if (node.succeeded()) return kLongAgo;
   return std::min(node.down_since, node.heartbeat_at + kHeartbeatInterval) + kGrace;
 }
 

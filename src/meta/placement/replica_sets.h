@@ -22,7 +22,7 @@ namespace rangewell::meta {
 inline constexpr Duration kGrace = Roster::kReconnectTime;
 
 // When the replicas on `node`, which is down, stop counting. The time that it took to notice its silence is
-// part of the grace, since the node has been noticing the same.
+// part of the grace, since the node has been noticing the same. It has none once another run has its address.
 Time GraceEnds(const NodeInfo& node);
 
 class ReplicaSets {

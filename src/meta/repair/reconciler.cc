@@ -133,7 +133,7 @@ std::vector<NodeInfo*> Reconciler::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    const bool present = node.up() || services_.loop.Now() < GraceEnds(node);
+    const bool present = node.up() || services_.loop.Now() < GraceEnds(node) || catalog_.SuccessorIsListing(node);
     if (copy.expected() && present && node.stays()) counted.push_back(&node);
   }
   return counted;

@@ -241,9 +241,6 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   StoreStats stats = store_.stats();
   heartbeat.set_address(config_.advertise);
   heartbeat.set_incarnation(incarnation_);
-  heartbeat.set_seat(config_.network_stack.empty()
-                         ? incarnation_
-                         : StableHash(config_.network_stack + " " + config_.listen));
   heartbeat.set_uptime_us(wire::ToMicros(loop_.Now() - started_));
   heartbeat.set_domain(config_.domain);
   heartbeat.set_memory(config_.memory);
