@@ -136,16 +136,36 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
       if (nodes_[id].incarnation() == run) return &nodes_[id];
     }
   }
-  if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
+  if (nodes_.size() - free_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
 
-  NodeInfo& node = nodes_.emplace_back();
-  node.id = by_address_[address].emplace_back(static_cast<NodeId>(nodes_.size() - 1));
+  if (free_.empty()) {
+    free_.insert(static_cast<NodeId>(nodes_.size()));
+    nodes_.emplace_back();
+  }
+  const NodeId id = by_address_[address].emplace_back(free_.extract(free_.begin()).value());
+  NodeInfo& node = nodes_[id] = {.id = id};
+  ++enrolments_;
   node.heartbeat.set_address(address);
   node.heartbeat.set_incarnation(run);
   node.name_hash = StableHash(address) ^ run;
   by_incarnation_[run] = by_name_hash_[node.name_hash] = node.id;
   AwardAddress(address);
   return &node;
+}
+
+// An old index may still suggest its address, which does no harm.
+void Roster::Release(NodeInfo& node) {
+  RW_CHECK(!node.up());
+  const std::string address = node.address();
+  by_incarnation_.erase(node.incarnation());
+  by_name_hash_.erase(node.name_hash);
+  succeeded_.erase(node.id);
+  free_.insert(node.id);
+  std::vector<NodeId>& runs = by_address_.at(address);
+  std::erase(runs, node.id);
+  runs.empty() ? void(by_address_.erase(address)) : AwardAddress(address);
+  node = {.id = node.id, .displaced = true};
+  node.heartbeat.set_address(address);
 }
 
 // To the one that last answered at it, even while that is down, since it may only have stalled. Until one

@@ -39,16 +39,17 @@ struct NodeInfo {
   static constexpr Duration kQuickRestart = 5s;
 
   NodeId id = 0;
-  uint64_t name_hash = 0;  // What other servers know it by, since ids differ from server to server.
+  // What other servers know it by, since ids differ from server to server. It is 0 while the id is free.
+  uint64_t name_hash = 0;
   Reach reach = kUntried;
   int checks_missed = 0;  // In a row.
   uint64_t answers_at_check = 0;
   int inventories_broken = 0;  // Since it last showed that its large packets arrive.
   Time checked = kLongAgo;
-  wire::NodeHeartbeat heartbeat;
+  wire::NodeHeartbeat heartbeat = {};
   // Taken out of the heartbeat, which every client may see.
   google::protobuf::RepeatedPtrField<wire::NamespaceFigures> name_spaces = {};
-  std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
+  std::string host = {};  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
   uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.
   Time heartbeat_at = kLongAgo;
@@ -71,8 +72,8 @@ struct NodeInfo {
   uint64_t repair_bytes = 0;   // and their sizes.
   int repairs_failed = 0;      // In a row.
   Time doubted_at = kLongAgo;  // It last showed then that it fails its repairs, or is slow with them.
-  std::map<uint64_t, OnResponse> orders;
-  PendingUses pending_uses;
+  std::map<uint64_t, OnResponse> orders = {};
+  PendingUses pending_uses = {};
 
   bool up() const { return channel != nullptr; }
   // It has probably ended. That may hasten a repair, but never a miss or a change.
@@ -148,6 +149,9 @@ class Roster {
 
   // Null if it is new and there is no room for it.
   NodeInfo* Enrol(const std::string& address, Incarnation run);
+  // The node is down, and nothing that matters names it. Its id will be another's. Until then it has no run.
+  void Release(NodeInfo& node);
+  uint64_t enrolments() const { return enrolments_; }
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
   std::deque<NodeInfo>& nodes() { return nodes_; }
 
@@ -195,6 +199,8 @@ class Roster {
   std::unordered_map<uint64_t, NodeId> by_name_hash_;
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
   std::set<NodeId> succeeded_;
+  std::set<NodeId> free_;
+  uint64_t enrolments_ = 0;
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   size_t count_up_ = 0;

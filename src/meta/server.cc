@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
+constexpr Duration kReleaseNodesAfter = 1min;
 constexpr size_t kMaxQueuedToForward = 2 * wire::kLargeFrameBytes;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
 constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
@@ -51,6 +52,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
   self.quotas_.emplace(loop, self.config_.credentials, *self.membership_, self.roster_);
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
                        [&self](NodeId node) { self.HeartbeatSoon(node); });
+  self.ReleaseDeparted();
   return server;
 }
 
@@ -612,6 +614,17 @@ std::set<std::string> Server::UnprovedNodes() const {
     if (peer.has_unproved && membership_->confirmed()) nodes.insert(peer.node_address);
   }
   return nodes;
+}
+
+void Server::ReleaseDeparted() {
+  release_timer_->Set(loop_.Now() + kReleaseNodesAfter / 4, [this] { ReleaseDeparted(); });
+  std::vector<NodeId> departed;
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (node.name_hash != 0 && !roster_.HeardOfLate(node) && node.repairs == 0 &&
+        loop_.Now() > node.down_since + kReleaseNodesAfter && !IsListed(node))
+      departed.push_back(node.id);
+  }
+  shards_->Release(std::move(departed));
 }
 
 wire::Description Server::DescribeTo(const access::Grant& grant) {

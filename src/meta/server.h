@@ -66,6 +66,7 @@ class Server {
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   bool IsListed(const NodeInfo& node) const;
+  void ReleaseDeparted();
   void FollowMap();
   wire::Message MapMessage() const;
   wire::PoolMap PublicMap() const;
@@ -108,6 +109,7 @@ class Server {
   Time heartbeat_refreshed_ = kLongAgo;
   std::set<NodeId> heartbeats_due_;
   std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
+  std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
   uint64_t last_roll_call_ = 0;
   uint64_t announced_generation_ = 0;
   std::vector<std::string> announced_members_;

@@ -295,6 +295,29 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   }
 }
 
+// An entry may still have a copy on such a node, until the inventory of the next to have its id.
+void ShardSet::Release(std::vector<NodeId> nodes) {
+  std::vector<bool> in_use(services_.roster.nodes().size());
+  services_.lists.MarkNamed(in_use);
+  std::erase_if(nodes, [&](NodeId node) { return in_use[node]; });
+  if (nodes.empty()) return;
+  ForEach([&](Shard& shard) {
+    const std::shared_ptr<Index>& index = shard.tenure().index();
+    for (const NodeId node : nodes) {
+      if (!index || !index->Knows(node)) continue;
+      index->SetKnown(node, false);
+      services_.feed.NoteKnown(shard.tenure().shard(), node, false);
+    }
+  });
+  services_.feed.MarkNamed(in_use);
+  services_.standby.MarkKnown(in_use);
+  for (const NodeId node : nodes) {
+    if (in_use[node]) continue;
+    ForEach([&](Shard& shard) { shard.tenure().attachments()[node] = {}; });
+    services_.roster.Release(services_.roster[node]);
+  }
+}
+
 bool ShardSet::AllOpen() const {
   return membership_.confirmed() && std::ranges::all_of(slots_, [](const Slot& slot) {
            return !slot.owned || (slot.shard && slot.shard->open());

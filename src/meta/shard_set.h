@@ -47,6 +47,9 @@ class ShardSet {
     ForEach([node](Shard& shard) { shard.NodeDown(node); });
   }
 
+  // Takes those of the nodes off the roster that no log names and no index knows. They have long been down.
+  void Release(std::vector<NodeId> nodes);
+
   bool AllOpen() const;                          // And their owner confirmed.
   bool Names(const std::string& address) const;  // As in Views.
   bool mirrors_caught_up() const { return services_.standby.caught_up(); }

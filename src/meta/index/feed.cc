@@ -130,9 +130,7 @@ void Feed::Answer(Subscriber& subscriber) {
   wire::Message message;
   wire::Changes& changes = *message.mutable_changes();
   for (uint32_t shard : std::exchange(subscriber.restarted, {})) changes.add_restarted(shard);
-  changes.set_first_node(static_cast<uint32_t>(subscriber.nodes_named));
-  for (; subscriber.nodes_named < roster_.nodes().size(); ++subscriber.nodes_named)
-    *changes.add_nodes() = roster_.nodes()[subscriber.nodes_named].Name();
+  NameNodes(subscriber, changes);
 
   for (; !subscriber.queue.empty() && changes.changes_size() < kChangesPerAnswer; ++subscriber.sent) {
     if (subscriber.shards.contains(subscriber.queue.front().shard))
@@ -142,6 +140,17 @@ void Feed::Answer(Subscriber& subscriber) {
   subscriber.urgent = subscriber.queued();
   if (subscriber.queue.empty()) ContinueCopies(subscriber, changes);
   std::exchange(subscriber.respond, nullptr)(std::move(message));
+}
+
+void Feed::NameNodes(Subscriber& subscriber, wire::Changes& changes) const {
+  if (std::exchange(subscriber.enrolments, roster_.enrolments()) == roster_.enrolments()) return;
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (node.id < subscriber.named.size() && subscriber.named[node.id] == node.name_hash) continue;
+    subscriber.named.resize(std::max<size_t>(subscriber.named.size(), node.id + 1));
+    subscriber.named[node.id] = node.name_hash;
+    changes.add_numbers(node.id);
+    *changes.add_nodes() = node.Name();
+  }
 }
 
 // The queue is empty, so these override whatever it said of the nodes for an earlier copy.
@@ -183,6 +192,14 @@ void Feed::Changed(uint32_t shard, const std::string& key, bool urgent) { Queue(
 
 void Feed::NoteKnown(uint32_t shard, NodeId node, bool known) {
   Queue({.shard = shard, .node = node, .known = known}, /*urgent=*/true);
+}
+
+void Feed::MarkNamed(std::vector<bool>& nodes) const {
+  for (const auto& [stream, subscriber] : subscribers_) {
+    for (const Change& change : subscriber.queue) {
+      if (change.key.empty()) nodes[change.node] = true;
+    }
+  }
 }
 
 void Feed::Queue(const Change& change, bool urgent) {

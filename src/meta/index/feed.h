@@ -30,6 +30,7 @@ class Feed {
   // A change that is not urgent travels with the next that is, or within a quarter of a second.
   void Changed(uint32_t shard, const std::string& key, bool urgent);
   void NoteKnown(uint32_t shard, NodeId node, bool known);
+  void MarkNamed(std::vector<bool>& nodes) const;  // By such notes that have yet to be sent.
 
   // Between these two, WhenMirrored waits for that member, even if it fails. False unless it has the shard.
   bool WaitFor(uint32_t shard, uint64_t member);
@@ -68,7 +69,8 @@ class Feed {
     std::map<uint32_t, Subscription> shards;
     std::vector<uint32_t> restarted;
     std::deque<Change> queue;
-    size_t nodes_named = 0;
+    std::vector<uint64_t> named;  // The hash of the name that it was last given for each node,
+    uint64_t enrolments = 0;      // and the roster's count then.
     uint64_t sent = 0;
     uint64_t acknowledged = 0;
     uint64_t urgent = 0;                         // The last that should not wait,
@@ -94,6 +96,7 @@ class Feed {
   void Hurry(Subscriber& subscriber);
   void AnswerBy(Subscriber& subscriber, Time when);
   void Answer(Subscriber& subscriber);
+  void NameNodes(Subscriber& subscriber, wire::Changes& changes) const;
   void Describe(const Change& change, wire::Changes::Change& message) const;
   void ContinueCopies(Subscriber& subscriber, wire::Changes& changes);
   void Acknowledged(Subscriber& subscriber);

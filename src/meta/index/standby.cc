@@ -84,6 +84,20 @@ void Standby::Tidy() {
   if (!discarded_.empty()) discarded_.pop_front();
 }
 
+void Standby::MarkKnown(std::vector<bool>& nodes) const {
+  for (const Mirror& mirror : mirrors_) {
+    for (NodeId node = 0; mirror.index && node < nodes.size(); ++node) {
+      if (mirror.index->Knows(node)) nodes[node] = true;
+    }
+  }
+  if (std::ranges::none_of(mirrors_, [](const Mirror& mirror) { return mirror.incoming != nullptr; })) return;
+  for (const auto& [owner, link] : links_) {
+    for (const Named& node : link.nodes) {
+      if (node.id) nodes[*node.id] = true;
+    }
+  }
+}
+
 bool Standby::caught_up() const {
   return caught_up_ |= std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
            return mirror.owner == 0 || (mirror.following && !mirror.incoming);
@@ -117,12 +131,12 @@ void Standby::Ask(uint64_t owner) {
 
 bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   Link& link = links_.at(owner);
-  if (changes.first_node() > link.nodes.size() || changes.whole_size() != changes.terms_size()) return false;
-  link.nodes.resize(changes.first_node());
-  for (const wire::NodeName& name : changes.nodes()) {
-    const NodeInfo* node = roster_.Enrol(name.address(), name.incarnation());
-    if (node == nullptr) return false;
-    link.nodes.push_back(node->id);
+  if (changes.numbers_size() != changes.nodes_size() || changes.whole_size() != changes.terms_size()) return false;
+  for (int i = 0; i < changes.nodes_size(); ++i) {
+    const size_t number = changes.numbers(i);
+    if (number > link.nodes.size() || number >= kMaxNodes) return false;
+    link.nodes.resize(std::max(link.nodes.size(), number + 1));
+    link.nodes[number] = {changes.nodes(i)};
   }
 
   for (uint32_t shard : changes.restarted()) {
@@ -154,14 +168,25 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   return true;
 }
 
-bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index& index) {
+// A node is enrolled only when it is needed, or servers would keep the departed on each other's rosters. If it has
+// been released since, the mirror has lost its copies, and must begin again.
+std::optional<NodeId> Standby::Resolve(Named& node) {
+  if (node.id) return roster_[*node.id].incarnation() == node.name.incarnation() ? node.id : std::nullopt;
+  if (const NodeInfo* enrolled = roster_.Enrol(node.name.address(), node.name.incarnation())) node.id = enrolled->id;
+  return node.id;
+}
+
+bool Standby::Apply(Link& link, const wire::Changes::Change& change, Index& index) {
   const auto unnamed = [&](uint32_t node) { return node >= link.nodes.size(); };
   if (change.key().empty()) {
     if (unnamed(change.node())) return false;
-    index.SetKnown(link.nodes[change.node()], change.known());
-    return true;
+    Named& node = link.nodes[change.node()];
+    const std::optional<NodeId> id = change.known() || node.id ? Resolve(node) : std::nullopt;
+    if (id) index.SetKnown(*id, change.known());
+    return id || !change.known();
   }
-  if (std::ranges::any_of(change.nodes(), unnamed) || std::ssize(change.states()) != change.nodes_size())
+  const auto unusable = [&](uint32_t node) { return unnamed(node) || !Resolve(link.nodes[node]); };
+  if (std::ranges::any_of(change.nodes(), unusable) || std::ssize(change.states()) != change.nodes_size())
     return false;
 
   Entry* entry = index.Find(change.key());
@@ -176,8 +201,7 @@ bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index
   entry->copies.clear();
   for (int i = 0; i < change.nodes_size(); ++i) {
     const auto state = static_cast<Copy::State>(change.states()[i]);
-    Copy& copy = entry->AddCopyOn(link.nodes[change.nodes(i)]);
-    copy.state = std::min({copy.state, state, Copy::kAway});
+    entry->AddCopyOn(link.nodes[change.nodes(i)].id.value_or(0)).state = std::min(state, Copy::kAway);
   }
   return true;
 }

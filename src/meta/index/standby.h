@@ -30,6 +30,9 @@ class Standby {
   Time FedAt(uint32_t shard) const { return mirrors_[shard].fed_at; }
   void Keep(uint32_t shard, std::shared_ptr<Index> index);
 
+  // The nodes whose inventories an index knows, or is about to.
+  void MarkKnown(std::vector<bool>& nodes) const;
+
   // Whether it has every mirror that it should, or has had since it joined.
   bool caught_up() const;
 
@@ -50,15 +53,20 @@ class Standby {
     std::shared_ptr<Index> reported;  // What only nodes have told of. It is for lookups alone.
     Time fed_at = kLongAgo;
   };
+  struct Named {
+    wire::NodeName name;
+    std::optional<NodeId> id = {};  // From when a change first needed it.
+  };
   struct Link {
     std::unique_ptr<wire::Caller> caller;
     std::unique_ptr<io::Timer> retry;
-    std::vector<NodeId> nodes = {};  // By the owner's numbers for them.
+    std::vector<Named> nodes = {};  // By the owner's numbers for them.
   };
 
   void Ask(uint64_t owner);
   bool Apply(uint64_t owner, const wire::Changes& changes);
-  static bool Apply(const Link& link, const wire::Changes::Change& change, Index& index);
+  bool Apply(Link& link, const wire::Changes::Change& change, Index& index);
+  std::optional<NodeId> Resolve(Named& node);
   bool IsOutOfDate(uint32_t shard) const;
   void Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next);
   void Tidy();

@@ -7,14 +7,28 @@
 
 namespace rangewell::meta {
 
+std::shared_ptr<NodeList> NodeLists::Track(NodeList list) {
+  std::erase_if(all_, [](const auto& tracked) { return tracked.expired(); });
+  const auto tracked = std::make_shared<NodeList>(std::move(list));
+  all_.push_back(tracked);
+  return tracked;
+}
+
+void NodeLists::MarkNamed(std::vector<bool>& nodes) const {
+  for (const auto& tracked : all_) {
+    const NodeListPtr list = tracked.lock();
+    if (!list) continue;
+    for (const NodeList::Member& member : list->members) nodes[member.node] = true;
+  }
+}
+
 NodeListPtr NodeLists::Make(NodeList::Members members, NodeList::Drives drives) {
   std::ranges::sort(members);
   std::erase_if(made_, [](const auto& made) { return made.second.expired(); });
   std::weak_ptr<const NodeList>& known = made_[{members, drives}];
   if (NodeListPtr list = known.lock()) return list;
 
-  const auto list =
-      std::make_shared<NodeList>(NodeList{loop_.Random() | 1, std::move(members), std::move(drives)});
+  const auto list = Track({loop_.Random() | 1, std::move(members), std::move(drives)});
   wire::NodeNames names;
   for (const NodeList::Member& member : list->members)
     *names.add_nodes() = roster_[member.node].Name();
@@ -32,7 +46,7 @@ NodeListPtr NodeLists::Make(NodeList::Members members, NodeList::Drives drives) 
 NodeListPtr NodeLists::Parse(const ledger::Cell& cell) {
   wire::NodeNames names;
   if (!ParseChecked(cell, names)) return nullptr;
-  const auto list = std::make_shared<NodeList>(NodeList{keys::LastNumberOf(cell.key), {}});
+  const auto list = Track({keys::LastNumberOf(cell.key), {}});
   for (const wire::NodeName& name : names.nodes()) {
     NodeInfo* node = roster_.Enrol(name.address(), name.incarnation());
     if (node == nullptr) return nullptr;

@@ -46,14 +46,18 @@ class NodeLists {
 
   // Whether this server made that list, and may yet write a log that refers to it.
   bool InUse(uint64_t id) const;
+  void MarkNamed(std::vector<bool>& nodes) const;  // By any list that this server has in memory.
   // For when writes have been given up.
   void ForgetAll() { made_.clear(); }
 
  private:
+  std::shared_ptr<NodeList> Track(NodeList list);
+
   io::Loop& loop_;
   Roster& roster_;
   LogWriter& writer_;
   std::map<std::pair<NodeList::Members, NodeList::Drives>, std::weak_ptr<const NodeList>> made_;
+  std::vector<std::weak_ptr<const NodeList>> all_;
 };
 
 }  // namespace rangewell::meta
