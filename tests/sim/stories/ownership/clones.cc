@@ -1,4 +1,4 @@
-// A node on a clone of a running machine has the original's seat, and here it takes its address too.
+// A node on a clone of a running machine takes the original's address. It looks just like a restart.
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -6,32 +6,52 @@ namespace {
 
 class Clones : public Story {
  protected:
-  // Leaves "k" on the original, which is cut off from the meta server.
-  void BeginAndLoseTheOriginal() {
-    Begin({.nodes = 3, .metas = 1, .shards = 1});
-    for (Program* node : {&original(), &clone()}) {
-      sim->Stop(*node);
-      Until([&] { return !node->running(); });
-      node->cloned = true;
-      node->advertise = original().address;
-    }
-    sim->Start(original());
-    sim->RunFor(15s);
-    ASSERT_TRUE(Put("k").yes);
+  // Leaves "k" and "kept" on the original alone.
+  void BeginWithTheOriginal(int metas = 1) {
+    Begin({.nodes = 2, .metas = metas, .replicas = 1, .shards = 1});
+    sim->Stop(other());
+    Until([&] { return !other().running(); });
+    sim->RunFor(1s);
+    ASSERT_TRUE(Put("k").yes && Put("kept").yes);
     version = Latest("k").version;
-    CutFromMetas(original());
+    sim->Start(other());
+    sim->RunFor(15s);
   }
 
-  bool ServesWhatIsRemovedBesideItsClone() {
-    sim->network().rerouted[original().address] = clone().address;
-    sim->Start(clone());
+  void StartTheClone() {
+    clone = &sim->AddNode();
+    sim->Kill(*clone);
+    clone->advertise = original().address;
+    sim->network().rerouted[original().address] = clone->address;
+    sim->Start(*clone);
+  }
+
+  void StopTheClone() {
+    sim->network().rerouted.clear();
+    sim->Kill(*clone);
+    clone->advertise.clear();
+  }
+
+  bool HasLease() { return original().node->store().leases().CoverAll(original().process->Now()); }
+
+  void ExpectNothingServedOnceRemoved() {
+    StartTheClone();
     EXPECT_CODE(Remove("k"), kOk);
-    return original().Holds(version) && original().node->store().leases().CoverAll(original().process->Now());
+    EXPECT_FALSE(original().Holds(version) && HasLease());
+    StopTheClone();
   }
 
-  Program& original() { return sim->nodes()[1]; }
-  Program& clone() { return sim->nodes()[2]; }
+  void BringTheOriginalBack() {
+    StopTheClone();
+    Heal();
+    sim->Resume(original());
+    Until([&] { return HasLease(); });
+  }
 
+  Program& original() { return sim->nodes()[0]; }
+  Program& other() { return sim->nodes()[1]; }
+
+  Program* clone = nullptr;
   Version version;
 };
 
@@ -39,12 +59,25 @@ INSTANTIATE_TEST_SUITE_P(, Clones, testing::Range(1, 5), testing::PrintToStringP
 
 // With the later seeds its stream has timed out before the clone comes.
 TEST_P(Clones, OneThatTakesTheAddressWaitsForTheOriginalsLease) {
-  BeginAndLoseTheOriginal();
+  BeginWithTheOriginal();
+  CutFromMetas(original());
   if (GetParam() > 2) sim->RunFor(4s);
-  EXPECT_FALSE(ServesWhatIsRemovedBesideItsClone());
-  sim->network().rerouted.clear();
-  for (Program* node : {&original(), &clone()})
-    sim->Kill(*node), node->cloned = false, node->advertise.clear();
+  ExpectNothingServedOnceRemoved();
+}
+
+// The server gets just what it would from a crash and a restart.
+TEST_P(Clones, SoItDoesIfTheOriginalsStreamWasReset) {
+  BeginWithTheOriginal();
+  sim->Pause(original());
+  sim->network().ResetConnections(original().id(), 100);
+  ExpectNothingServedOnceRemoved();
+}
+
+TEST_P(Clones, OrIfTheServerIsNew) {
+  BeginWithTheOriginal();
+  sim->Pause(original());
+  RestartMetas();
+  ExpectNothingServedOnceRemoved();
 }
 
 TEST_P(Clones, AHungNodeThatIsRestartedDoesNotWait) {
@@ -58,14 +91,44 @@ TEST_P(Clones, AHungNodeThatIsRestartedDoesNotWait) {
   EXPECT_EQ(std::ranges::count_if(description.nodes(), [](const auto& node) { return node.up(); }), 4);
 }
 
-// A known issue. The server gets just what it would from a crash and a restart.
-TEST_P(Clones, ButItStillDoesNotIfTheOriginalsStreamWasReset) {
-  BeginAndLoseTheOriginal();
-  Heal();
+TEST_P(Clones, AnOriginalThatIsBackWithinTenMinutesLosesOnlyWhatWasRemoved) {
+  BeginWithTheOriginal();
   sim->Pause(original());
-  sim->network().ResetConnections(original().id(), 100);
-  EXPECT_TRUE(ServesWhatIsRemovedBesideItsClone());
-  sim.reset();
+  StartTheClone();
+  sim->RunFor(9min);
+  EXPECT_CODE(Remove("k"), kOk);
+  if (GetParam() > 2) RestartMetas();
+  BringTheOriginalBack();
+  EXPECT_FALSE(original().Holds(version));
+  EXPECT_CODE(Read("kept"), kOk);
+}
+
+TEST_P(Clones, OneThatIsLaterBringsNothingBack) {
+  BeginWithTheOriginal();
+  sim->Pause(original());
+  StartTheClone();
+  sim->RunFor(GetParam() > 2 ? 15min : 11min);
+  EXPECT_CODE(Remove("k"), kOk);
+  EXPECT_EQ(Total(&meta::Stats::tombstones), 0);
+  for (const char* key : {"k", "kept"}) ExcuseDrop(original(), key);
+  BringTheOriginalBack();
+  EXPECT_FALSE(original().Holds(version));
+  EXPECT_CODE(Read("k"), kMiss);
+}
+
+TEST_P(Clones, OneThatAnotherServerHearsIsNotForgotten) {
+  BeginWithTheOriginal(/*metas=*/2);
+  Program& owner = Owner("k");
+  AddNodeHeardOnlyBy(owner);
+  Cut(original(), owner);
+  StartTheClone();
+  sim->RunFor(11min);
+  ASSERT_EQ(&Owner("k"), &owner);
+  sim->Pause(original());
+  sim->RunFor(1min);
+  BringTheOriginalBack();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("kept"), kOk);
 }
 
 }  // namespace
