@@ -215,7 +215,6 @@ TEST_P(Restarts, MemoryThatHasOutlivedAnotherRunBringsNothingBack) {
   sim->StartWith(*holder, std::move(copy));
   EXPECT_TRUE(holder->Holds(version));
   sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks know of no such replica.
-  holder->ousted = true;  // Another process has passed for its restart, so it may hold its objects.
   sim->Resume(*holder);
   ExpectNeverServed();
   EXPECT_EQ(sim->violations().first(), "");

@@ -64,7 +64,6 @@ class Identity : public Story {
       if (name == names.nodes().end()) continue;
       wire::NodeName twin = *name;
       twin.set_incarnation(earlier);
-      twin.set_host("another of its addresses");
       *names.add_nodes() = twin;
       value = *meta::CheckedCell(key, names).value;
       ++lists;
@@ -111,7 +110,8 @@ TEST_P(Identity, ALedgerThatListsANodeTwiceCostsItNothing) {
   sim->Resume(node);
   sim->RunFor(15s);
 
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
+  sim->RunFor(11min);
   for (const std::string& key : keys) EXPECT_EQ(Head(key).absences_size(), 0);
   ExpectFoundAndThenRemoved(keys);
 }
@@ -155,15 +155,15 @@ bool Identity::KeepsARemovedObjectOfTheRunBefore(Ledger ledger) {
   sim->Start(node);
   sim->RunFor(2s);
   EXPECT_CODE(Remove(key), kOk);
-  EXPECT_EQ(Total(&meta::Stats::tombstones), 0);
+  EXPECT_EQ(Total(&meta::Stats::tombstones), 1);
   sim->Kill(Owner(key));
   sim->Kill(node);
   sim->RunFor(20s);
-  // The log's list of ousted runs would hide a second one. But that is short, and older servers ignore it.
-  EXPECT_EQ(AbsentRunsOf(node, key), 1);
+  EXPECT_EQ(AbsentRunsOf(node, key), 2);
   if (ledger == kWiped) {
     sim->ReplaceLedger({});
     RestartMetas();
+    RecoverAndDrop();
     sim->RunFor(25s);
   }
   if (ledger == kRestored) {  // The backup has the remove.
@@ -171,6 +171,7 @@ bool Identity::KeepsARemovedObjectOfTheRunBefore(Ledger ledger) {
     RestartMetas();
     sim->RunFor(20s);
     sim->ReplaceLedger(backup);
+    RecoverAndDrop();
     sim->RunFor(25s);
   }
 
@@ -178,6 +179,7 @@ bool Identity::KeepsARemovedObjectOfTheRunBefore(Ledger ledger) {
   EXPECT_TRUE(node.Holds(version));
   sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks know of no such replica.
   sim->Resume(node);
+  if (ledger != kSound) RecoverAndDrop();
   Until([&] { return node.node->store().leases().CoverAll(node.process->Now()); });
   const bool kept = node.Holds(version);
   sim.reset();
@@ -195,7 +197,7 @@ TEST_P(Identity, MemoryOfTheRunBeforeIsNotBelievedAfterARestore) {
 TEST_P(Identity, NorAfterAWipe) { EXPECT_FALSE(KeepsARemovedObjectOfTheRunBefore(kWiped)); }
 
 TEST_P(Identity, NorIsTheRunThatABackupNamesTakenForALaterOne) {
-  Begin({.dated_epochs = GetParam() % 2 == 0});
+  Begin();
   Program& node = sim->nodes()[1];
   const LedgerService::Contents backup = sim->ledger().contents();
   Restart(node);
@@ -210,10 +212,11 @@ TEST_P(Identity, NorIsTheRunThatABackupNamesTakenForALaterOne) {
   sim->RunFor(25s);
   sim->Resume(node);
   sim->RunFor(3s);
+  Recover();
+  sim->RunFor(15s);
   ExpectFoundAndThenRemoved(keys);
 }
 
-// Its seat would prove the original dead.
 TEST_P(Identity, ANodeOnACloneOfARunningMachineIsNoRestart) {
   Begin();
   Program& original = sim->nodes()[1];
@@ -221,7 +224,6 @@ TEST_P(Identity, ANodeOnACloneOfARunningMachineIsNoRestart) {
   for (Program* node : {&original, &clone}) {
     sim->Stop(*node);
     Until([&] { return !node->running(); });
-    node->cloned = true;
     node->advertise = original.address;
   }
   sim->Start(original);
@@ -238,7 +240,6 @@ TEST_P(Identity, ANodeOnACloneOfARunningMachineIsNoRestart) {
   ExpectFoundAndThenRemoved(keys);
 
   sim->Kill(clone);
-  clone.cloned = false;
   clone.advertise.clear();
 }
 
@@ -249,7 +250,6 @@ TEST_P(Identity, NorIsItIfItReachesARestartedServerBeforeThatHasReadTheLogs) {
   for (Program* node : {&original, &clone}) {
     sim->Stop(*node);
     Until([&] { return !node->running(); });
-    node->cloned = true;
     node->advertise = original.address;
   }
   sim->Start(original);
@@ -266,26 +266,23 @@ TEST_P(Identity, NorIsItIfItReachesARestartedServerBeforeThatHasReadTheLogs) {
   for (const std::string& key : keys) EXPECT_CODE(Read(key, 1, 10s), kMiss);
 
   sim->Kill(clone);
-  clone.cloned = false;
   clone.advertise.clear();
 }
 
-// It meets servers that have known nothing of the original for 10 s. With even seeds the ledger is
-// wiped.
-TEST_P(Identity, ANodeWhoseCloneHasPassedForItsRestartHoldsItsObjects) {
+// It meets servers that have known nothing of the original for 10 s.
+TEST_P(Identity, NorIfItsServersHaveBeenWithoutALedger) {
   Begin({.shards = 1});
   Program& original = sim->nodes()[1];
   Program& clone = sim->nodes()[2];
   for (Program* node : {&original, &clone}) {
     sim->Stop(*node);
     Until([&] { return !node->running(); });
-    node->cloned = true;
     node->advertise = original.address;
   }
   sim->Start(original);
   sim->RunFor(3s);
   const std::vector<std::string> keys = PutOn(original);
-  const Version removed = Latest(keys[0]).version, kept = Latest(keys[1]).version;
+  const Version removed = Latest(keys[0]).version;
   sim->Pause(original);
   sim->ledger().Close();
   RestartMetas();
@@ -297,20 +294,15 @@ TEST_P(Identity, ANodeWhoseCloneHasPassedForItsRestartHoldsItsObjects) {
   EXPECT_CODE(Remove(keys[0]), kOk);
   sim->Kill(clone);
   sim->RunFor(15s);
-  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), sim->RunFor(20s);
 
-  original.ousted = true;
   sim->Resume(original);
   Until([&] { return original.node->store().leases().CoverAll(original.process->Now()); });
   EXPECT_FALSE(original.Holds(removed));
   if (GetParam() > 2) RestartMetas();
   sim->RunFor(20s);
   EXPECT_CODE(Read(keys[0]), kMiss);
-  EXPECT_CODE(Read(keys[1]), kMiss);
-  EXPECT_EQ(sim->violations().first(), "");
-  EXPECT_TRUE(sim->Forget("witnesses").ok());
-  Until([&] { return original.Holds(kept); });
-  sim.reset();  // The operator has brought the removed object back too.
+  EXPECT_CODE(Read(keys[1]), kOk);
+  clone.advertise.clear();
 }
 
 }  // namespace
