@@ -43,6 +43,7 @@ TEST_P(ClosedViews, NodesThatRunAgainAreEnoughSoonAfterAWipe) {
   Put("k");
   Program& owner = Owner("k");
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(7s);
   for (Program& node : sim->nodes()) sim->Kill(node, /*lose_power=*/true);
   sim->Kill(owner, /*lose_power=*/true);
@@ -58,7 +59,8 @@ TEST_P(ClosedViews, AViewWithoutNamesClosesOnceEveryNodeRunsAgain) {
   Put("k");
   sim->Kill(Owner("k"), /*lose_power=*/true);
   sim->ReplaceLedger({});
-  Until([&] { return Head("k").trusted_from() != 0; });
+  Recover();
+  Until([&] { return Head("k").views_size() > 0; });
   for (Program& node : sim->nodes()) sim->Kill(node, /*lose_power=*/true), sim->Start(node);
   for (Program& meta : sim->metas()) {
     if (meta.running()) Restart(meta);

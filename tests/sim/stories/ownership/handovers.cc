@@ -34,11 +34,12 @@ TEST_P(Story, ARestartedMetaServerStallsNoPut) {
   EXPECT_EQ(&Owner("k"), &meta);
 }
 
-// A repaired log counts on absent nodes that nobody can name, until an operator forgets them.
+// A recovered pool counts on absent nodes that nobody can name, until an operator forgets them.
 TEST_P(Story, NorDoesItWaitForNodesToFindItLongAfterAWipe) {
   Begin({.metas = 3, .shards = 8});
   Put("old");
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(60s);
   int tried = 0;
   for (Program& meta : sim->metas()) {
@@ -78,7 +79,7 @@ TEST_P(Story, AServerThatJoinsJustAfterAnotherHasDiedFailsNoLookup) {
   for (int key = 0; key < 32; ++key) EXPECT_CODE(Read(std::to_string(key), 1, 250ms), kOk);
 }
 
-TEST_P(Story, AServerThatJoinsJustAfterTheOnlyOtherHasLeftIsNotDisowned) {
+TEST_P(Story, AServerThatJoinsJustAfterTheOnlyOtherHasLeftDoesNotHalt) {
   Begin();
   Put("k");
   for (Program& meta : sim->metas()) {
@@ -88,7 +89,7 @@ TEST_P(Story, AServerThatJoinsJustAfterTheOnlyOtherHasLeftIsNotDisowned) {
   }
   Program& successor = sim->metas()[0];
   sim->Start(successor);
-  EXPECT_FALSE(sim->RunUntil([&] { return successor.meta && successor.meta->membership().disowned(); }, 5s));
+  EXPECT_FALSE(sim->RunUntil([&] { return successor.meta && successor.meta->membership().halted(); }, 5s));
   EXPECT_CODE(Read("k", 1), kOk);
 }
 

@@ -29,6 +29,12 @@ class Leases : public Story {
   void ExpectNeverServed() {
     EXPECT_FALSE(sim->RunUntil([&] { return Served(); }, 20s));
   }
+  // The operator drops only what `recover` cannot prove.
+  void ExpectNeverServedThroughARecovery() {
+    ExpectNeverServed();
+    RecoverAndDrop();
+    ExpectNeverServed();
+  }
   void ExpectServedFor(Duration span) {
     EXPECT_FALSE(sim->RunUntil([&] { return !Served(); }, span));
   }
@@ -81,7 +87,7 @@ class Leases : public Story {
   // The holder is absent from a log that has been restored from the backup that this gives. Meanwhile a wiped
   // ledger had it to itself, and synced it.
   LedgerService::Contents BeginWithAForgottenSync() {
-    BeginWithOneReplica({.dated_epochs = true});
+    BeginWithOneReplica();
     const auto change_places = [&] {
       for (Program& node : sim->nodes()) node.paused() ? sim->Resume(node) : sim->Pause(node);
     };
@@ -89,7 +95,8 @@ class Leases : public Story {
     sim->RunFor(5s);
     LedgerService::Contents backup = sim->ledger().contents();
     RestartMetasOn({}, change_places);
-    AcceptTheRiskFor("k");
+    RecoverAndKeep();
+    sim->RunFor(20s);
     EXPECT_TRUE(Served());
     RestartMetasOn(backup, change_places);
     return backup;
@@ -215,12 +222,12 @@ TEST_P(Leases, AMarkThatComesLateStillShowsThatTheLogIsBehind) {
   sim->AddNode();
   Until([&] { return Total(&Stats::log_entries) > 1; });
   sim->RunFor(GetParam() * 2s);
-  ASSERT_EQ(Total(&Stats::log_repairs), 0);
+  ASSERT_FALSE(sim->on_call().IsNeeded());
 
   sim->Resume(NodeOtherThan(*holder));
-  Until([&] { return Total(&Stats::log_repairs) > 0; });
+  Until([&] { return sim->on_call().IsNeeded(); });
   sim->Resume(*holder);
-  ExpectNeverServed();
+  ExpectNeverServedThroughARecovery();
 }
 
 TEST_P(Leases, ReadsOutlastTheLedgerAServerAndUnderAQuarterOfTheNodes) {
@@ -264,11 +271,10 @@ TEST_P(Leases, ThreeQuartersOfAViewAreTooFewForAPoll) {
   ExpectNeverServed();
 }
 
-// The owner goes on, restarts, or restarts on a wiped ledger and has the view only from one node's mark.
+// The owner goes on, or restarts.
 TEST_P(Leases, NothingIsRemovedWhileAViewGoesOnBeyondAPartition) {
   BeginWithOneReplica({.nodes = 5});
   Partition(4);
-  if (GetParam() % 3 == 2) sim->ReplaceLedger({});
   if (GetParam() % 3 != 0) Restart(*owner);
   ExpectServedFor(50s);
   EXPECT_CODE(Read("absent"), kMiss);
@@ -278,6 +284,20 @@ TEST_P(Leases, NothingIsRemovedWhileAViewGoesOnBeyondAPartition) {
   EXPECT_TRUE(Served());
   Heal();
   sim->RunFor(5s);
+  EXPECT_TRUE(Remove("k").yes);
+}
+
+TEST_P(Leases, NorIfTheLedgerIsWipedMeanwhile) {
+  BeginWithOneReplica({.nodes = 5});
+  Partition(4);
+  sim->ReplaceLedger({});
+  Restart(*owner);
+  ExpectServedFor(50s);
+  EXPECT_CODE(Remove("k"), kUnavailable);
+  EXPECT_TRUE(Served());
+  Heal();
+  sim->RunFor(5s);
+  Recover();
   EXPECT_TRUE(Remove("k").yes);
 }
 
@@ -369,9 +389,9 @@ TEST_P(Leases, NorDoesItAfterTheLedgerIsWiped) {
   EXPECT_EQ(GetParam() % 2 == 0 ? Forget(*holder) : Forget("absent"), wire::OK);
   EXPECT_CODE(Remove("k"), kOk);
   sim->ReplaceLedger({});
-  if (GetParam() <= 4) sim->RunFor(20s);
+  if (GetParam() <= 4) Recover(), sim->RunFor(20s);
   sim->Resume(*holder);
-  ExpectNeverServed();
+  ExpectNeverServedThroughARecovery();
 }
 
 // The seed's bits choose whether the ledger is wiped or restored, and whether the other node is absent when
@@ -388,8 +408,10 @@ TEST_P(Leases, AnEarlierSleeperKeepsItsObjectsIfTheLedgerLosesAForget) {
   for (Program& meta : sim->metas()) sim->Kill(meta);
   sim->ReplaceLedger((GetParam() & 1) != 0 ? backup : LedgerService::Contents());
   RestartMetas();
+  Recover();
   sim->RunFor(20s);
   sim->Resume(*holder);
+  Recover();
   sim->RunFor(20s);
   EXPECT_TRUE(Served());
   EXPECT_CODE(Read("k"), kOk);
@@ -409,7 +431,7 @@ TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsOneTombstoneAndBringsNothi
   EXPECT_EQ(Head("k").absences_size(), 1);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({});
   sim->Resume(*holder);
-  ExpectNeverServed();
+  GetParam() % 2 == 0 ? ExpectNeverServedThroughARecovery() : ExpectNeverServed();
 }
 
 TEST_P(Leases, AForgottenNodeLeavesTheLogWhenTheSleeperIsBack) {
@@ -445,7 +467,7 @@ TEST_P(Leases, ASyncThatARestoreForgotUndoesNoLaterRemove) {
   EXPECT_CODE(Remove("k"), kOk);
   RestartMetasOn(GetParam() % 2 == 0 ? backup : LedgerService::Contents());
   sim->Resume(*holder);
-  ExpectNeverServed();
+  ExpectNeverServedThroughARecovery();
 }
 
 // The floor stays below a member that the new owner has yet to sync, and so below the holder.
@@ -460,25 +482,25 @@ TEST_P(Leases, NorOneThatComesJustAfterAHandover) {
   EXPECT_CODE(Remove("k"), kOk);
   RestartMetasOn({});
   sim->Resume(*holder);
-  ExpectNeverServed();
-  EXPECT_CODE(Remove("k"), kOk);  // Again, since an operator accepts the risk as the story ends.
+  ExpectNeverServedThroughARecovery();
 }
 
-// Its mark is later than the repaired log, and so causes a second repair.
 TEST_P(Leases, NorIfItWasForgottenAfterTheWipe) {
   BeginWithOneReplica();
   for (Program& node : sim->nodes()) &node == holder ? sim->Pause(node) : Restart(node);
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(40s);
   EXPECT_EQ(Forget("absent"), wire::OK);
   EXPECT_CODE(Remove("k"), kOk);
   sim->Resume(*holder);
-  ExpectNeverServed();
+  ExpectNeverServedThroughARecovery();
 }
 
 TEST_P(Leases, ForgettingTheAbsentEndsTheTombstonesThatAWipeCosts) {
   BeginWithOneReplica({.shards = 1});
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(40s);
   Put("first");
   const uint64_t tombstones = Total(&Stats::tombstones);

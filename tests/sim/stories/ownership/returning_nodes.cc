@@ -1,5 +1,4 @@
 // What an owner may conclude from a node's return, before its inventory has ended or the log has caught up.
-#include "meta/ownership/stored_map.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -68,34 +67,6 @@ TEST_P(Returning, APreparedReplicaIsNotCommittedAheadOfItsTombstone) {
       [&] { return Head("k").tombstones_size() > 0 || NodesWith("k", node::Stage::kPublished).size() > 1; });
   EXPECT_GT(Head("k").tombstones_size(), 0);
   EXPECT_TRUE(sim->Await(put).yes);
-}
-
-// That release keeps no logs, and leaves ours as they were. It shows itself only by its members' lack of a
-// domain.
-TEST_P(Returning, NothingIsKeptOnceTheFirstReleaseHasServedThePool) {
-  Program& holder = BeginWithOneCopyOnDisk();
-  const Version version = Latest("k").version;
-  const bool crashed = GetParam() % 2 == 0;
-  for (Program& meta : sim->metas()) {
-    crashed ? sim->Kill(meta) : sim->Leave(meta);
-    Until([&] { return !meta.running(); });
-  }
-  sim->Kill(holder);
-  sim->RunFor(1s);
-  wire::PoolMap map = sim->Map();
-  for (wire::Member& member : crashed ? *map.mutable_members() : *map.mutable_departed())
-    member.clear_domain();
-  LedgerService::Contents contents = sim->ledger().contents();
-  contents.cells[meta::keys::kMap] = *meta::StoredMap::Of(map).cell.value;
-  sim->ReplaceLedger(std::move(contents));
-  sim->truth().PoolReplaced(0s);
-
-  for (Program& meta : sim->metas()) sim->Start(meta);
-  sim->Start(holder);
-  EXPECT_FALSE(sim->RunUntil([&] { return holder.Holds(version); }, 30s));
-  EXPECT_CODE(Read("k"), kMiss);
-  EXPECT_EQ(sim->Map().generation(), map.generation() + 1);
-  EXPECT_TRUE(Put("k").yes);
 }
 
 }  // namespace

@@ -71,7 +71,7 @@ TEST_P(Story, NeitherAnHeirNorASweepReadsTheListsThatItDoesNotNeed) {
   };
   sim->Kill(Owner("k"));
   EXPECT_TRUE(sim->Await(sim->Remove(0, "k", 4s)).yes);
-  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  EXPECT_FALSE(sim->on_call().IsNeeded());
   Until([&] { return !sim->ledger().contents().cells.contains(last_unused); });
   sim->ledger().ignores = nullptr;
 }

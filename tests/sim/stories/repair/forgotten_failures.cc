@@ -54,7 +54,7 @@ TEST_P(Failures, OutlastAWriterThatAsksWhileTheRestartedHolderIsListed) {
   EXPECT_EQ(Holders("k").size(), 2U);
 }
 
-TEST_P(Failures, OutlastAHoldOfTheOtherReplica) {
+TEST_P(Failures, OutlastTheTimeThatTheOtherHolderStaysOut) {
   Begin({.nodes = 3, .shards = 1});
   Put("k");
   const Version version = Latest("k").version;
@@ -65,17 +65,18 @@ TEST_P(Failures, OutlastAHoldOfTheOtherReplica) {
     if (&node != &sleeper && &node != &damaged) Restart(node);
   }
   sim->ReplaceLedger({});
-  sim->Resume(sleeper);
   for (Program& meta : sim->metas()) sim->Start(meta);
+  RecoverAndKeep();
+  sim->Resume(sleeper);
   sim->RunFor(40s);
-  ASSERT_TRUE(sleeper.Doubts(version));
+  ASSERT_TRUE(sleeper.StaysOut());
   sim->Kill(Owner("k"));  // So that only an inventory tells of it, to an entry from a mirror.
   sim->RunFor(50ms);
   for (Program& node : sim->nodes()) {
     if (&node != &sleeper && sim->DamageReplica(node, version, 100)) node.node->store().ReportDamage(version);
   }
   sim->RunFor(5s);
-  AcceptTheRiskFor("k");
+  RecoverAndKeep();
   sim->RunFor(20s);
   EXPECT_EQ(Holders("k").size(), 2U);
 }

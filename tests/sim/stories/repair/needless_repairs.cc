@@ -142,7 +142,7 @@ TEST_P(NoRepair, ButThereStillIsOneIfOnlyAHolderThatWasAwayIsLeftToTellANewOwner
   EXPECT_EQ(repaired.size(), 1U);
 }
 
-TEST_P(NoRepair, WhenOneHolderEndsItsHoldJustBeforeTheOther) {
+TEST_P(NoRepair, WhenOneHolderIsLetInJustBeforeTheOther) {
   Begin();
   Put("k");
   const std::vector<Program*> holders = Holders("k");
@@ -154,8 +154,8 @@ TEST_P(NoRepair, WhenOneHolderEndsItsHoldJustBeforeTheOther) {
   RestartMetas(12s);
   sim->RunFor(40s);
   for (const Program& meta : sim->metas()) Slow(meta.id(), holders[0]->id(), 400ms);
-  AcceptTheRiskFor("k");
-  sim->RunFor(5s);
+  RecoverAndKeep();
+  sim->RunFor(20s);
   EXPECT_TRUE(repaired.empty());
   EXPECT_EQ(Holders("k"), holders);
 }

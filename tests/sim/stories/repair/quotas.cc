@@ -159,12 +159,13 @@ TEST_P(Story, AQuotaKeepsTheNewestObjectsThroughFaults) {
   sim->Pause(*Holders(std::to_string(next - 4))[0]);
   flood();
   for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->RunFor(2s);
   sim->ReplaceLedger({});
+  Recover();
   sim->RunFor(30s);
   flood();
 }
 
-// That node stops between saying that it knows better and saying what it knows.
 TEST_P(Story, NodesThatMissedAQuotaDoNotOutvoteOneThatHeardOfIt) {
   Begin();
   Program &stale = sim->metas()[0], &informed = sim->metas()[1], &witness = sim->nodes()[0];
@@ -176,17 +177,12 @@ TEST_P(Story, NodesThatMissedAQuotaDoNotOutvoteOneThatHeardOfIt) {
     if (&node != &witness) Cut(node.id());
   }
   ASSERT_TRUE(SetQuota(*sim, 0, 20 * kSize).ok());
-  const uint64_t revision = sim->Map().settings().quotas_revision();
   sim->RunFor(2500ms);
   sim->Kill(informed, /*lose_power=*/true);
   sim->network().ResetConnections(informed.id(), 100);
   sim->ReplaceLedger({});
   Heal();
-  Until([&] {
-    return std::ranges::any_of(stale.meta->nodes(), [&](const meta::NodeInfo& node) {
-      return node.heartbeat.quotas_revision() == revision;
-    });
-  });
+  RecoverAndKeep();
   sim->Pause(witness);
   sim->RunFor(30s);
   for (int i = 0; i < 5; ++i) EXPECT_CODE(Put(std::to_string(i)), kOk);
@@ -215,9 +211,10 @@ TEST_P(Story, AnOutdatedQuotaDoesNotReturnThoughOnlyTheNodesKnowBetter) {
   if (GetParam() % 2 == 0) sim->Start(informed);
   sim->RunFor(GetParam() == 4 ? 30s : 2s);
   for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->RunFor(5s);
+  Recover();
   sim->RunFor(40s);
   EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), quota.value_or(0));
-  EXPECT_EQ(sim->Map().restored_from(), 0U);
   EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
 }
 
@@ -233,22 +230,24 @@ TEST_P(Story, ButOneStillReturnsIfAllThatKnewBetterAreGone) {
   Restart(sim->metas()[1]);
   for (Program& node : sim->nodes()) Restart(node);
   Heal();
+  sim->RunFor(5s);
+  Recover();
   sim->RunFor(40s);
   EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), 20 * kSize);
 }
 
-TEST_P(Story, NorDoTheNodesBringBackAQuotaThatARestoreHasUndone) {
+TEST_P(Story, ARestoreUndoesNoQuota) {
   Begin();
   ASSERT_TRUE(SetQuota(*sim, 0, 20 * kSize).ok());
   const LedgerService::Contents backup = sim->ledger().contents();
   ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
   sim->RunFor(2s);
-  sim->ReplaceLedger(backup);
-  sim->RunFor(30s);
-  sim->ReplaceLedger({});
-  sim->RunFor(30s);
-  EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), 20 * kSize);
-  EXPECT_EQ(sim->Map().restored_from(), 0U);
+  for (const LedgerService::Contents& contents : {backup, {}}) {
+    sim->ReplaceLedger(contents);
+    Recover();
+    sim->RunFor(30s);
+    EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), 2 * kSize);
+  }
 }
 
 TEST_P(Story, EveryServerKnowsAQuotaByTheTimeThatItIsAcknowledged) {
@@ -608,7 +607,7 @@ TEST_P(QuotaWithDisks, CopiesCountInFullOnceTheLastDiskHasLongBeenGone) {
     EXPECT_EQ(copy.charge == node::Charge::kFull, !waived);
 }
 
-TEST_P(Story, ANodeThatHoldsObjectsBackKeepsThemAndEnforcesAQuotaOnTheRest) {
+TEST_P(Story, ANodeThatStaysOutKeepsItsObjectsWhileAQuotaBindsTheRest) {
   Begin({.nodes = 2, .metas = 1, .replicas = 1, .shards = 1});
   for (int i = 0; i < 4; ++i) Put(std::to_string(i), /*replicas=*/2);
   Program& sleeper = sim->nodes()[0];
@@ -616,15 +615,17 @@ TEST_P(Story, ANodeThatHoldsObjectsBackKeepsThemAndEnforcesAQuotaOnTheRest) {
   sim->Kill(sim->nodes()[1]);
   sim->ReplaceLedger({});
   RestartMetas();
+  sim->Start(sim->nodes()[1]);
+  Recover();
   sim->Resume(sleeper);
   sim->RunFor(30s);
   ASSERT_TRUE(SetQuota(*sim, 0, 6 * kSize).ok());
   for (int i = 0; i < 12; ++i) EXPECT_CODE(Put("new" + std::to_string(i)), kOk);
   sim->RunFor(3s);
-  ASSERT_TRUE(sleeper.InDoubt());
+  ASSERT_TRUE(sleeper.StaysOut());
   EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
   for (int i = 6; i < 12; ++i) EXPECT_CODE(Read("new" + std::to_string(i)), kOk);
-  AcceptTheRiskFor("0");
+  RecoverAndKeep();
   sim->RunFor(15s);
   EXPECT_EQ(BytesHeld(*sim), 6 * kSize);
 }
@@ -638,13 +639,15 @@ TEST_P(Story, ButItsNamespaceStillExceedsAQuotaByWhatIsHeld) {
   sim->Kill(sim->nodes()[1]);
   sim->ReplaceLedger({});
   RestartMetas();
+  sim->Start(sim->nodes()[1]);
+  Recover();
   sim->Resume(sleeper);
   sim->RunFor(30s);
   ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
   sim->RunFor(2min);
-  ASSERT_TRUE(sleeper.InDoubt());
+  ASSERT_TRUE(sleeper.StaysOut());
   EXPECT_EQ(BytesHeld(*sim), 12 * kSize);
-  AcceptTheRiskFor("0");
+  RecoverAndKeep();
   Until([&] { return BytesHeld(*sim) == 2 * kSize; });
 }
 
