@@ -37,6 +37,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [ledger-identity.md](ledger-identity.md) | Telling a ledger from its copy, and from its restored self |
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
+| [new-runs.md](new-runs.md) | A new run does not prove that the old one is dead |
 | [identity.md](identity.md) | A node is what it says it is, and not where a server sees it |
 | [handovers.md](handovers.md) | Restarting a meta server without stalling puts |
 | [removing-after-a-takeover.md](removing-after-a-takeover.md) | From 11 s to milliseconds, by keeping in the ledger which nodes a lease can name |

@@ -1,5 +1,7 @@
 # A node is what it says it is
 
+Seats have since gone: see [new-runs.md](new-runs.md).
+
 **The problem.** Servers agreed on nodes only while they saw them at the same source address: see [two-source-addresses.md](bugs/two-source-addresses.md).
 The source had been added for one case. A clone of a running machine has the original's boot id and network namespace. A node there that listens on 0.0.0.0, with the original's `--advertise`, has its seat, and would prove it dead.
 

@@ -315,27 +315,14 @@ BUGS = [
     Bug(
         "a twin: any process under a node's address is taken for its restart",
         "src/meta/roster.cc",
-        "if (nodes_[id].heartbeat.seat() == name.seat()) return",
+        "if (nodes_[id].incarnation() == run) return",
         "return",
-    ),
-    Bug(
-        "a twin: a restarted node is another one if a server sees it come from another host",
-        "src/meta/roster.cc",
-        "if (nodes_[id].heartbeat.seat() == name.seat()) return",
-        """if (nodes_[id].heartbeat.seat() == name.seat() &&
-          (nodes_[id].incarnation() == name.incarnation() || nodes_[id].host == name.host())) return""",
-    ),
-    Bug(
-        "a twin: a node on a clone of a running machine is taken for the original's restart",
-        "src/meta/server.cc",
-        "if (MayBeAClone(self, heartbeat, *node)) return SendHeartbeat(peer);",
-        "",
     ),
     Bug(
         "a false miss: a member that starts from its disk counts as known before its inventory",
         "src/meta/ownership/tenure.cc",
-        "if (was_silent) NoteKnown",
-        "if (was_silent || views_.PlaceOf(node.id) == Views::kMember) NoteKnown",
+        "if (was_silent || ",
+        "if (was_silent || services_.roster.AnyRunAt(node.address(), is_awaited) || ",
     ),
     Bug(
         "an early commit: an inventory's prepared replica goes ahead of its tombstone",
@@ -348,18 +335,6 @@ BUGS = [
         "src/meta/ownership/first_release.h",
         "map.version() == 1 ||",
         "true ||",
-    ),
-    Bug(
-        "a lost shard: the run that a backup names is taken for a later one",
-        "src/meta/ownership/views.cc",
-        "IsAmongUnnamed(synced) && synced.epoch < log.head.trusted_from()",
-        "false",
-    ),
-    Bug(
-        "a stale run: the run that a backup names is taken for an earlier one",
-        "src/meta/ownership/views.cc",
-        "IsOusted(log.head, node.incarnation())",
-        "false",
     ),
     Bug(
         "a dead version: a remove needs no witness",
@@ -422,15 +397,27 @@ BUGS = [
         "",
     ),
     Bug(
-        "a stale run: a node's earlier run stays in an older view, and then passes for its latest",
+        "a twin: an earlier run is struck off as soon as another answers at its address",
         "src/meta/ownership/views.cc",
-        "!std::ranges::binary_search(leaving, run);",
-        "false;",
+        "roster[node].farewell == NodeInfo::kLeftDisks && ",
+        "",
+    ),
+    Bug(
+        "a lost object: a run is forgotten though another server hears it",
+        "src/meta/roster.cc",
+        "if (known != by_name_hash_.end()) NoteAlive",
+        "if (false) NoteAlive",
+    ),
+    Bug(
+        "a lost object: a crash loop crowds an absent node out of the log",
+        "src/meta/ownership/views.cc",
+        "const bool crowded = 2 *",
+        "const bool crowded = 0 *",
     ),
     Bug(
         "a twin: other servers name a node by its address alone",
         "src/meta/roster.cc",
-        "StableHash(address) ^ name.seat()",
+        "StableHash(address) ^ run",
         "StableHash(address)",
     ),
     DOUBLE_SHED,
@@ -1015,12 +1002,6 @@ BUGS = [
         "expiry: a read does not notice that the sweep is overdue",
         "src/node/serve/short_requests.cc",
         "if (store.HasExpired(version, now)) return wire::MISS;",
-        "",
-    ),
-    Bug(
-        "identity: a new server takes a clone's word",
-        "src/meta/server.cc",
-        "if (MayBeAClone(self, heartbeat, unknown)) return SendHeartbeat(peer);",
         "",
     ),
     Bug(

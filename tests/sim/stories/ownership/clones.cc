@@ -131,5 +131,25 @@ TEST_P(Clones, OneThatAnotherServerHearsIsNotForgotten) {
   EXPECT_CODE(Read("kept"), kOk);
 }
 
+// A known issue. The server gets just what it would if the original had dialed again.
+TEST_P(Clones, ButTwoCopiesOfOneRunStillPassForOne) {
+  BeginWithTheOriginal();
+  node::KeptMemory copy;
+  sim->StopToRestart(original(), [&](node::KeptMemory& memory) {
+    for (const io::Descriptor& descriptor : memory) copy.push_back(descriptor.Duplicate());
+  });
+  Until([&] { return original().paused(); });
+  sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks know of no such replica.
+  StartTheClone();
+  sim->Kill(*clone);
+  sim->StartWith(*clone, std::move(copy));
+  sim->Resume(*clone);
+  sim->RunFor(1s);
+  EXPECT_TRUE(Remove("k").yes);
+  BringTheOriginalBack();
+  EXPECT_TRUE(original().Holds(version));
+  sim.reset();
+}
+
 }  // namespace
 }  // namespace rangewell::sim
