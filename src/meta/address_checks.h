@@ -36,7 +36,8 @@ class AddressChecks {
 
   Question& Ask(NodeInfo& node);
   // `done` must destroy the result.
-  std::unique_ptr<wire::Channel> Identify(const NodeInfo& node, const std::function<void(bool answered)>& done);
+  std::unique_ptr<wire::Channel> Identify(const NodeInfo& node,
+                                          const std::function<void(bool answered)>& done);
   void Conclude(NodeInfo& node, bool answered);
 
   io::Loop& loop_;

@@ -77,6 +77,10 @@ void Roster::HeardElsewhere(const wire::Heard& nodes) {
   }
 }
 
+void Roster::NoteSucceeded(NodeInfo& node) {
+  if (succeeded_.insert(node.id).second) node.succeeded_at = loop_.Now();
+}
+
 // Word of a run can arrive for a moment after it has ended.
 void Roster::NoteAlive(NodeInfo& node) {
   if (loop_.Now() - kSilenceLimit < node.succeeded_at) return;
@@ -114,7 +118,8 @@ bool Roster::AnyRunAt(const std::string& address, const std::function<bool(const
 
 const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
   const auto found = by_incarnation_.find(incarnation);
-  return found != by_incarnation_.end() && !nodes_[found->second].succeeded() ? &nodes_[found->second] : nullptr;
+  return found != by_incarnation_.end() && !nodes_[found->second].succeeded() ? &nodes_[found->second]
+                                                                              : nullptr;
 }
 
 NodeInfo* Roster::Find(const std::string& address) {
@@ -136,7 +141,8 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
       if (nodes_[id].incarnation() == run) return &nodes_[id];
     }
   }
-  if (nodes_.size() - free_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
+  if (nodes_.size() - free_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes)
+    return nullptr;
 
   if (free_.empty()) {
     free_.insert(static_cast<NodeId>(nodes_.size()));
@@ -150,6 +156,8 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
   node.name_hash = StableHash(address) ^ run;
   by_incarnation_[run] = by_name_hash_[node.name_hash] = node.id;
   AwardAddress(address);
+  if (const NodeInfo* successor = SuccessorOf(node); successor != nullptr && successor->answering())
+    NoteSucceeded(node);
   return &node;
 }
 
@@ -182,7 +190,7 @@ void Roster::AwardAddress(const std::string& address) {
 
 void Roster::Checked(NodeInfo& node, bool answered) {
   for (NodeId id : by_address_.at(node.address())) {
-    if (answered && id != node.id && succeeded_.insert(id).second) nodes_[id].succeeded_at = loop_.Now();
+    if (answered && id != node.id) NoteSucceeded(nodes_[id]);
   }
   // The fault may be this server's own, so a further miss counts only if another node has answered meanwhile.
   answers_ += answered ? 1 : 0;

@@ -14,8 +14,9 @@
 
 namespace rangewell::meta {
 
-// A node is one *run*: the address and the incarnation that it states. So every server tells nodes apart in the
-// same way. Nothing that a server observes, such as the host that a stream comes from, may have a part in that.
+// A node is one *run*: the address and the incarnation that it states. So every server tells nodes apart in
+// the same way. Nothing that a server observes, such as the host that a stream comes from, may have a part in
+// that.
 //
 // A process that takes over its predecessor's memory is the same run. Any other is another node, and proves
 // nothing about the one that had its address, which may still be running, with its copies and its leases.
@@ -56,7 +57,7 @@ struct NodeInfo {
   Farewell farewell = kNone;
   Time down_since = kLongAgo;
   bool was_long_unheard = false;  // As was every run at its address, by any server, when its stream opened.
-  Time succeeded_at = kNever;  // Another run has answered at its address, and it has not been heard since.
+  Time succeeded_at = kNever;     // Another run has answered at its address, and it has not been heard since.
   Time back_by =
       kLongAgo;  // If it has said that it is restarting, its replicas are not repaired before this.
   Time restart_began = kLongAgo;
@@ -183,6 +184,7 @@ class Roster {
  private:
   static bool Hears(const NodeInfo& node, Time now);
   Time informed_since() const;
+  void NoteSucceeded(NodeInfo& node);
   void NoteAlive(NodeInfo& node);
   void AwardAddress(const std::string& address);
 

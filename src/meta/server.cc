@@ -469,7 +469,8 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   }
   if (heartbeat.restarting()) {
     if (NodeInfo* node = self.node) {
-      heartbeat.only_disks() ? roster_.SaidFarewell(*node, NodeInfo::kLeftDisks) : roster_.SaidRestarting(*node);
+      heartbeat.only_disks() ? roster_.SaidFarewell(*node, NodeInfo::kLeftDisks)
+                             : roster_.SaidRestarting(*node);
       shards_->ForEach([&](Shard& shard) { shard.tenure().attachments().NoteResignation(node->id); });
     }
     return Close(peer, "it is restarting");
@@ -594,15 +595,17 @@ bool Server::HasInventory(const std::string& key, Incarnation node) {
          shard->tenure().attachments().StateOf(known->id) == Attachment::kSynced;
 }
 
-// An address is listed once, by the run that has it. One that is down stays for as long as it costs every change a tombstone, so that it can be forgotten.
+// An address is listed once, by the run that has it. One that is down stays for as long as it costs every
+// change a tombstone, so that it can be forgotten.
 bool Server::IsListed(const NodeInfo& node) const {
   if (node.displaced || node.forgotten) return false;
   if (node.up() || loop_.Now() < node.down_since + kListDownNodesFor) return true;
   return roster_.AnyRunAt(node.address(), [&](const NodeInfo& run) {
     bool costs = false;
     shards_->ForEach([&](Shard& shard) {
-      costs = costs || (shard.open() && shard.tenure().views().PlaceOf(run.id) != Views::kStranger &&
-                        !shard.tenure().views().IsForgotten(run.id) && !shard.tenure().index()->Knows(run.id));
+      costs =
+          costs || (shard.open() && shard.tenure().views().PlaceOf(run.id) != Views::kStranger &&
+                    !shard.tenure().views().IsForgotten(run.id) && !shard.tenure().index()->Knows(run.id));
     });
     return costs;
   });

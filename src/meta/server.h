@@ -51,9 +51,9 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    NodeInfo* node = nullptr;                 // If this is a node's stream.
-    std::optional<int64_t> node_clock_ns;     // In its latest heartbeat, even if it stays out.
-    bool follows_map = false;                 // It has asked for the map.
+    NodeInfo* node = nullptr;              // If this is a node's stream.
+    std::optional<int64_t> node_clock_ns;  // In its latest heartbeat, even if it stays out.
+    bool follows_map = false;              // It has asked for the map.
     // These are from that heartbeat too.
     std::string node_address;
     Incarnation incarnation = 0;

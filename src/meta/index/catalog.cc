@@ -173,6 +173,7 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
 void Catalog::Count(NodeId node, Unheard& unheard) const {
   unheard.passed_by = true;
   unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;
+  unheard.may_list |= tenure_.views().PlaceOf(node) == Views::kMember && !services_.roster[node].succeeded();
   if (tenure_.views().PlaceOf(node) == Views::kAbsent && tenure_.attachments().IsStuck(node)) {
     const Time now = services_.loop.Now();
     const Attachment& trial = tenure_.attachments()[node];
@@ -195,7 +196,10 @@ const Catalog::Findings& Catalog::Survey() const {
     const bool leased = unnamed == Views::kMember;
     const bool may_be_cut_off = now < roster.FoundAt();
     const bool newly_silent = leased && now < taken_over() + kLeaseWait;
-    survey_.unknown = {newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
+    survey_.unknown = {.awaited = newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(),
+                       .leased = leased,
+                       .may_list = leased,
+                       .passed_by = true};
   }
   for (const NodeInfo& node : roster.nodes()) {
     // A new owner may never have known what is on that drive.

@@ -20,6 +20,7 @@ class Catalog {
   struct Unheard {
     bool awaited = false;    // One has not been silent for a lease, so the key is not yet a miss.
     bool leased = false;     // One may still serve it, so no change can take effect.
+    bool may_list = false;   // The same, but for succeeded runs, which a repair does not wait for.
     bool passed_by = false;  // A change needs a tombstone.
     bool stuck = false;      // One is heard but cannot list. For a while that holds up misses, but no change.
   };

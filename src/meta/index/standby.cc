@@ -131,7 +131,8 @@ void Standby::Ask(uint64_t owner) {
 
 bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   Link& link = links_.at(owner);
-  if (changes.numbers_size() != changes.nodes_size() || changes.whole_size() != changes.terms_size()) return false;
+  if (changes.numbers_size() != changes.nodes_size() || changes.whole_size() != changes.terms_size())
+    return false;
   for (int i = 0; i < changes.nodes_size(); ++i) {
     const size_t number = changes.numbers(i);
     if (number > link.nodes.size() || number >= kMaxNodes) return false;
@@ -168,11 +169,12 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   return true;
 }
 
-// A node is enrolled only when it is needed, or servers would keep the departed on each other's rosters. If it has
-// been released since, the mirror has lost its copies, and must begin again.
+// A node is enrolled only when it is needed, or servers would keep the departed on each other's rosters. If
+// it has been released since, the mirror has lost its copies, and must begin again.
 std::optional<NodeId> Standby::Resolve(Named& node) {
   if (node.id) return roster_[*node.id].incarnation() == node.name.incarnation() ? node.id : std::nullopt;
-  if (const NodeInfo* enrolled = roster_.Enrol(node.name.address(), node.name.incarnation())) node.id = enrolled->id;
+  if (const NodeInfo* enrolled = roster_.Enrol(node.name.address(), node.name.incarnation()))
+    node.id = enrolled->id;
   return node.id;
 }
 

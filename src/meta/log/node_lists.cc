@@ -30,8 +30,7 @@ NodeListPtr NodeLists::Make(NodeList::Members members, NodeList::Drives drives) 
 
   const auto list = Track({loop_.Random() | 1, std::move(members), std::move(drives)});
   wire::NodeNames names;
-  for (const NodeList::Member& member : list->members)
-    *names.add_nodes() = roster_[member.node].Name();
+  for (const NodeList::Member& member : list->members) *names.add_nodes() = roster_[member.node].Name();
   for (const NodeList::Drive& drive : list->drives) {
     wire::NodeNames::Drive& name = *names.add_drives();
     name.set_id(drive.id);

@@ -108,8 +108,8 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   if (report.empty()) return NoteKnown(node.id);
   if (IsOnlyFromDisk(report)) {
     // Changes leave tombstones for it, on the roster or not. If its address has been silent for a lease, or
-    // the index has listed an earlier run there, what that lacks has been a miss already, and no call need wait
-    // for its inventory.
+    // the index has listed an earlier run there, what that lacks has been a miss already, and no call need
+    // wait for its inventory.
     const auto was_listed = [&](const NodeInfo& run) {
       return index_->Knows(run.id) && views_.PlaceOf(run.id) != Views::kStranger;
     };

@@ -30,7 +30,8 @@ bool AllMembers(const LogState& log, const std::function<bool(NodeId)>& passes) 
 void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
   for (wire::View& view : *log.head.mutable_views()) {
     NodeList::Members rest = log.Nodes(view.members());
-    const size_t count = std::erase_if(rest, [&](const NodeList::Member& member) { return chosen(member.node); });
+    const size_t count =
+        std::erase_if(rest, [&](const NodeList::Member& member) { return chosen(member.node); });
     if (count == 0) continue;
     view.set_gone(static_cast<uint32_t>(view.gone() + count));
     view.set_members(log.Keep(lists.Make(std::move(rest))));

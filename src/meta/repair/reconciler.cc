@@ -133,7 +133,8 @@ std::vector<NodeInfo*> Reconciler::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    const bool present = node.up() || services_.loop.Now() < GraceEnds(node) || catalog_.SuccessorIsListing(node);
+    const bool present =
+        node.up() || services_.loop.Now() < GraceEnds(node) || catalog_.SuccessorIsListing(node);
     if (copy.expected() && present && node.stays()) counted.push_back(&node);
   }
   return counted;
@@ -156,12 +157,12 @@ Time Reconciler::SilenceCountsFrom(const NodeInfo* node) const {
 // member's inventory is known, one that is unknown here has restarted or has long been gone, and needs no
 // grace.
 Time Reconciler::FailuresCertainAt(const Entry& entry) const {
-  const bool all_known = !entry.inherited || !catalog_.UnheardOf(nullptr).leased;
+  const bool all_known = !entry.inherited || !catalog_.UnheardOf(nullptr).may_list;
   Time certain = all_known ? kLongAgo : catalog_.taken_over() + kGrace;
   for (Incarnation member : entry.replica_set) {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
     // A mirror also knows the inventories of runs that have yet to reach this server.
-    if (node == nullptr && entry.inherited && catalog_.UnheardOf(&entry).leased)
+    if ((node == nullptr || node->stream == 0) && entry.inherited && catalog_.UnheardOf(&entry).may_list)
       certain = std::max(certain, catalog_.taken_over() + kGrace);
     if (node != nullptr ? catalog_.attached(node->id) : all_known) continue;
     if (node != nullptr && node->up()) return kNever;  // The end of its inventory leads to a review.

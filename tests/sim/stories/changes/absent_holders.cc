@@ -198,7 +198,7 @@ TEST_P(Story, ANodeThatJoinedAfterATakeoverHidesNoMiss) {
   Cut(sim->AddNode(), Owner("k"));
   sim->RunFor(5s);
   sim->Kill(holder), sim->Start(holder);
-  sim->RunFor(1s);
+  sim->RunFor(kLeaseWait);
   EXPECT_CODE(Read("k"), kMiss);
   EXPECT_TRUE(Put("k").yes);
 }
@@ -327,7 +327,7 @@ TEST_P(Story, APutWritesAgainAReplicaThatWasEvictedBeforeTheOtherWasPublished) {
   EXPECT_EQ(Holders("k").size(), 2);
 }
 
-TEST_P(Story, AKeyWithNoReplicaLeftCanBePutStraightAfterATakeover) {
+TEST_P(Story, AKeyWithNoReplicaLeftCanBePutALeaseAfterATakeover) {
   Begin({.nodes = 2});
   Put("k");
   sim->RunFor(5s);
@@ -339,7 +339,7 @@ TEST_P(Story, AKeyWithNoReplicaLeftCanBePutStraightAfterATakeover) {
 
   const Instant began = sim->now();
   EXPECT_TRUE(Put("k").yes);
-  EXPECT_LT(sim->now() - began, 3500ms);
+  EXPECT_LT(sim->now() - began, 3500ms + kLeaseWait);
 }
 
 }  // namespace rangewell::sim

@@ -30,8 +30,9 @@ class Clearing : public Story {
     return replicas;
   }
 
-  void ExpectEmptyBeforeItServes(Program& node) {
+  void ExpectEmptyBeforeItServes(Program& node, bool needs_an_order = false) {
     sim->Resume(node);
+    if (needs_an_order) RecoverAndDrop();
     Until([&] { return node.node->store().leases().CoverAll(node.process->Now()); });
     EXPECT_EQ(node.node->stats().replicas, 0);
   }
@@ -88,7 +89,8 @@ TEST_P(Clearing, OutlastsAWipeThoughTheNodeFellSilentDuringIt) {
   Clear();
   sim->ReplaceLedger({});
   RestartMetas();
-  ExpectEmptyBeforeItServes(holder);
+  Recover();
+  ExpectEmptyBeforeItServes(holder, /*needs_an_order=*/true);
 }
 
 // The owner knows none of its keys, so no retirement logs a tombstone once it is absent.
@@ -104,9 +106,9 @@ TEST_P(Clearing, ANodeThatBecameAbsentDuringItBringsNothingBackMuchLater) {
   ASSERT_EQ(head.absences_size(), 1);
   EXPECT_GE(wire::StampOf(head.floor()), wire::StampOf(head.absences(0).left()));
   if (GetParam() > 4) sim->RunFor(30s);
-  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), RestartMetas();
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({}), RestartMetas(), Recover();
   sim->RunFor(30s);
-  ExpectEmptyBeforeItServes(holder);
+  ExpectEmptyBeforeItServes(holder, /*needs_an_order=*/GetParam() % 2 == 0);
 }
 
 TEST_P(Clearing, AnInventoryThatComesAfterThePassBringsNothingBack) {

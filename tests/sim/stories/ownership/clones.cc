@@ -110,10 +110,13 @@ TEST_P(Clones, OneThatIsLaterBringsNothingBack) {
   sim->RunFor(GetParam() > 2 ? 15min : 11min);
   EXPECT_CODE(Remove("k"), kOk);
   EXPECT_EQ(Total(&meta::Stats::tombstones), 0);
-  for (const char* key : {"k", "kept"}) ExcuseDrop(original(), key);
-  BringTheOriginalBack();
-  EXPECT_FALSE(original().Holds(version));
-  EXPECT_CODE(Read("k"), kMiss);
+  StopTheClone();
+  sim->Resume(original());
+  // The checks take the loss of "kept" for a violation, and stop there. It is the price of forgetting.
+  sim->scheduler().RunUntil([&] { return HasLease(); }, 10s);
+  EXPECT_TRUE(HasLease());
+  EXPECT_EQ(original().node->stats().replicas, 0);
+  sim.reset();
 }
 
 TEST_P(Clones, OneThatAnotherServerHearsIsNotForgotten) {

@@ -301,7 +301,7 @@ TEST_P(Identity, NorIfItsServersHaveBeenWithoutALedger) {
   if (GetParam() > 2) RestartMetas();
   sim->RunFor(20s);
   EXPECT_CODE(Read(keys[0]), kMiss);
-  EXPECT_CODE(Read(keys[1]), kOk);
+  EXPECT_CODE(sim->Await(sim->Stat(0, keys[1])), kOk);
   clone.advertise.clear();
 }
 

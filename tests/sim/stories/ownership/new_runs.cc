@@ -1,4 +1,5 @@
-// A node that starts without its memory is a new run. The one before costs the pool its lease, and little else.
+// A node that starts without its memory is a new run. The one before costs the pool its lease, and little
+// else.
 #include "stories/story.h"
 
 namespace rangewell::sim {

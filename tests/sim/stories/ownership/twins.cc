@@ -101,13 +101,13 @@ TEST_P(Story, ARemoveTakesNoTwinsWordForADrop) {
   Stop(*sim, twin);
 }
 
-TEST_P(Story, ANodeThatRestartsInItsPlaceIsKnownToHaveLostItsReplicas) {
+TEST_P(Story, ANodeThatRestartsInItsPlaceHasLostItsReplicasOnceItsLeaseIsOver) {
   Begin();
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
   sim->Kill(holder);
   sim->Start(holder);
-  sim->RunFor(1s);
+  sim->RunFor(kLeaseWait);
 
   EXPECT_CODE(Read("k"), kMiss);
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 1s)).yes);

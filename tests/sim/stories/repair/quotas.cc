@@ -614,8 +614,8 @@ TEST_P(Story, ANodeThatStaysOutKeepsItsObjectsWhileAQuotaBindsTheRest) {
   MakeAbsent(sleeper);
   sim->Kill(sim->nodes()[1]);
   sim->ReplaceLedger({});
-  RestartMetas();
   sim->Start(sim->nodes()[1]);
+  sim->RunFor(1s);
   Recover();
   sim->Resume(sleeper);
   sim->RunFor(30s);
@@ -638,8 +638,8 @@ TEST_P(Story, ButItsNamespaceStillExceedsAQuotaByWhatIsHeld) {
   MakeAbsent(sleeper);
   sim->Kill(sim->nodes()[1]);
   sim->ReplaceLedger({});
-  RestartMetas();
   sim->Start(sim->nodes()[1]);
+  sim->RunFor(1s);
   Recover();
   sim->Resume(sleeper);
   sim->RunFor(30s);
