@@ -51,11 +51,9 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    NodeInfo* node = nullptr;                 // If this is a node's stream.
-    std::optional<int64_t> node_clock_ns;     // In its latest heartbeat, even if it stays out.
-    bool follows_map = false;                 // It has asked for the map.
-    std::unique_ptr<wire::Channel> question;  // See MayBeAClone.
-    std::optional<bool> answered;
+    NodeInfo* node = nullptr;              // If this is a node's stream.
+    std::optional<int64_t> node_clock_ns;  // In its latest heartbeat, even if it stays out.
+    bool follows_map = false;              // It has asked for the map.
     // These are from that heartbeat too.
     std::string node_address;
     Incarnation incarnation = 0;
@@ -68,7 +66,7 @@ class Server {
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   bool IsListed(const NodeInfo& node) const;
-  bool MayBeAClone(Peer& peer, const wire::NodeHeartbeat& heartbeat, const NodeInfo& node);
+  void ReleaseDeparted();
   void FollowMap();
   wire::Message MapMessage() const;
   wire::PoolMap PublicMap() const;
@@ -111,6 +109,7 @@ class Server {
   Time heartbeat_refreshed_ = kLongAgo;
   std::set<NodeId> heartbeats_due_;
   std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
+  std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
   uint64_t last_roll_call_ = 0;
   uint64_t announced_generation_ = 0;
   std::vector<std::string> announced_members_;

@@ -153,10 +153,16 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
 }
 
+bool Catalog::SuccessorIsListing(const NodeInfo& node) const {
+  const NodeInfo* successor = services_.roster.SuccessorOf(node);
+  return successor != nullptr && successor->heartbeat.has_disks() && !attached(successor->id);
+}
+
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;
   if (tenure_.views().IsForgotten(node.id)) return kLongAgo;
+  if (index().Knows(node.id) && SuccessorIsListing(node)) return services_.loop.Now() + kLease;
   if (tenure_.views().PlaceOf(node.id) == Views::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
   return node.stream > 0 || tenure_.views().HasResigned(node.id)
@@ -167,6 +173,7 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
 void Catalog::Count(NodeId node, Unheard& unheard) const {
   unheard.passed_by = true;
   unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;
+  unheard.may_list |= tenure_.views().PlaceOf(node) == Views::kMember && !services_.roster[node].succeeded();
   if (tenure_.views().PlaceOf(node) == Views::kAbsent && tenure_.attachments().IsStuck(node)) {
     const Time now = services_.loop.Now();
     const Attachment& trial = tenure_.attachments()[node];
@@ -189,7 +196,10 @@ const Catalog::Findings& Catalog::Survey() const {
     const bool leased = unnamed == Views::kMember;
     const bool may_be_cut_off = now < roster.FoundAt();
     const bool newly_silent = leased && now < taken_over() + kLeaseWait;
-    survey_.unknown = {newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
+    survey_.unknown = {.awaited = newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(),
+                       .leased = leased,
+                       .may_list = leased,
+                       .passed_by = true};
   }
   for (const NodeInfo& node : roster.nodes()) {
     // A new owner may never have known what is on that drive.

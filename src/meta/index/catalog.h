@@ -20,6 +20,7 @@ class Catalog {
   struct Unheard {
     bool awaited = false;    // One has not been silent for a lease, so the key is not yet a miss.
     bool leased = false;     // One may still serve it, so no change can take effect.
+    bool may_list = false;   // The same, but for succeeded runs, which a repair does not wait for.
     bool passed_by = false;  // A change needs a tombstone.
     bool stuck = false;      // One is heard but cannot list. For a while that holds up misses, but no change.
   };
@@ -67,6 +68,8 @@ class Catalog {
   Standing StandingOf(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
   Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.
+  // The node is down, and another run at its address has yet to list what it has found on the disks.
+  bool SuccessorIsListing(const NodeInfo& node) const;
   // As UnheardOf, for a change, which also passes by the disks that may name an earlier version.
   Unheard UnheardForChange(std::string_view key, const Entry* entry) const;
   // Why a change cannot begin, if waiting a moment will not help.
