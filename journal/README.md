@@ -51,6 +51,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |
 | [drives-in-doubt.md](drives-in-doubt.md) | Knowing a drive again after a restart, and holding one that does not answer |
 | [named-drives.md](named-drives.md) | Waiting for a drive that is left out |
+| [receipts.md](receipts.md) | Keeping an absent holder's objects through any number of other changes |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [what-a-drive-keeps.md](what-a-drive-keeps.md) | An LRU on a log: passing over dense segments, and moving only what is wanted |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
@@ -596,7 +597,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [surplus-copies-make-a-drain-evict.md](bugs/surplus-copies-make-a-drain-evict.md): A drain or a crash makes a quota evict, when surplus copies replace replicas on a disk
 - [sync-forgotten-by-a-restore.md](bugs/sync-forgotten-by-a-restore.md): A sync that a restore had forgotten hid a missed remove
 - [takeover-read-all-logs.md](bugs/takeover-read-all-logs.md): A takeover in a large pool stalled on one page of the ledger
-- [tenant-overflows-the-log.md](bugs/tenant-overflows-the-log.md): One tenant's changes overflow the log that all share (open)
+- [tenant-overflows-the-log.md](bugs/tenant-overflows-the-log.md): One tenant's changes overflow the log that all share
 - [three-blocks-for-just-over-one.md](bugs/three-blocks-for-just-over-one.md): The room for copies ignored that 4,097 bytes take three blocks
 - [tighter-quotas-evicted.md](bugs/tighter-quotas-evicted.md): Tighter quotas made drains and reads cost objects
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace

@@ -17,6 +17,9 @@ The log names an id once for each drive that has it, and a drive that is present
 A new id was weighed. Every segment and summary on the drive carries the id, so that would need a second one in the label, and an order from the pool.
 
 **What is left.** If the clone and the original have never run at the same time, the pool cannot tell the clone from a move. The original is then an old copy.
+That is a policy. In one run a drive is cloned, and the clone starts while the original is away. In another the drive is moved, and a copy of it is put aside. The pool sees the same in both, and to await the other one would be to await every drive that ever moved.
+No object is lost by it: while the clone runs it serves them, and once it has been away for a few seconds, its [receipts](../receipts.md) are good for the original.
+`AnOriginalThatNeverRanBesideItsCloneKeepsOnlyWhatHasAReceipt` shows both.
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # One tenant's changes overflow the log that all share
 
-**This bug is open.**
+**[Receipts](../receipts.md) fixed this.** The rest of this page is from before them.
 
 **Who found it.** A tester, a model, suspected from the code that a loop of `clear` could overflow the log, and that one tenant could take all of a shard's 64 clears. Another model tried both in the simulator.
 
@@ -17,4 +17,4 @@ But a loop of removes does overflow the log, and an absent node then drops anoth
 | Refuse only the namespace with the most tombstones | The same, for the main tenant |
 | A base for each namespace | This is the real fix. It needs namespaces in tombstones, batches that are compacted and not dropped in order, and the same in checkpoints, marks and holds |
 
-**The test.** `ButItsRemovesStillDoOnceTheLogOverflows` asserts today's behaviour.
+**The tests.** `NorDoItsRemoves` shows the fix. `ButItsRemovesStillDoOnceTheLogOverflows` had a holder that went together with the only server, and still stands, as `ButOtherKeysStillCostANodeThatWentTogetherWithEveryServer`.

@@ -380,6 +380,7 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
     ++*waiting;
     *done &= shard.tenure().views().Forget(dead);
     shard.tenure().checkpoints().drives().Forget(dead);
+    shard.absent_holders().Forget(dead);
     shard.tenure().log().WhenCounted(counted);
   });
   counted();

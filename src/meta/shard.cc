@@ -46,8 +46,9 @@ void Shard::EndInventory(NodeId node) {
   };
   // The standby may take it for a node whose copies it knows, so it must hear of them before they are served.
   const Attachment& attachment = tenure_.attachments()[node];
-  attachment.from_disk || attachment.hold ? services_.feed.WhenMirrored(tenure_.shard(), lifetime_.Guard(end))
-                                          : end();
+  attachment.from_disk || attachment.behind || attachment.hold
+      ? services_.feed.WhenMirrored(tenure_.shard(), lifetime_.Guard(end))
+      : end();
 }
 
 void Shard::NodeDown(NodeId node) {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "meta/index/absent_holders.h"
 #include "meta/index/catalog.h"
 #include "meta/index/clears.h"
 #include "meta/index/listing.h"
@@ -19,6 +20,7 @@ class Shard {
   Shard(Services& services, uint32_t index, uint64_t least_epoch);
 
   Tenure& tenure() { return tenure_; }
+  AbsentHolders& absent_holders() { return absent_holders_; }
   bool open() const { return tenure_.open(); }
   bool HeardFromAllNodes();
   Time last_inventory() const { return last_inventory_; }  // When it ended.
@@ -100,6 +102,7 @@ class Shard {
   std::optional<std::string> counted_to_;
   Tenure tenure_;
   Catalog catalog_{services_, tenure_};
+  AbsentHolders absent_holders_{catalog_};
   Retirements retirements_{catalog_};
   Clears clears_{catalog_, retirements_};
   Reconciler reconciler_{catalog_, retirements_};

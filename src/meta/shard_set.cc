@@ -316,8 +316,9 @@ bool ShardSet::AllOpen() const {
 
 bool ShardSet::Names(const std::string& address) const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) {
-    return slot.shard && (slot.shard->tenure().views().Names(address) ||
-                          slot.shard->tenure().checkpoints().drives().Names(address));
+    return slot.shard &&
+           (slot.shard->tenure().views().Names(address) || slot.shard->absent_holders().Names(address) ||
+            slot.shard->tenure().checkpoints().drives().Names(address));
   });
 }
 

@@ -1182,7 +1182,7 @@ BUGS = [
     Bug(
         "disks: the checkpoint passes a drive that is left out",
         "src/meta/ownership/checkpoints.cc",
-        "drives_.any_left_out()",
+        "drives_.hold_checkpoint()",
         "false",
     ),
     Bug(
@@ -1302,8 +1302,8 @@ BUGS = [
     Bug(
         "disks: they are served before the standby has heard of them",
         "src/meta/shard.cc",
-        "attachment.from_disk || attachment.hold ?",
-        "false ?",
+        "attachment.from_disk || attachment.behind || attachment.hold",
+        "false",
     ),
     Bug(
         "disks: a label names what has been dropped",

@@ -106,8 +106,21 @@ bool Catalog::IsUnlisted(const Copy& copy) const {
 
 void Catalog::DropUnlisted(Entry& entry) {
   for (const Copy& copy : entry.copies) {
-    if (copy.state != Copy::kGone && IsUnlisted(copy)) Set(entry, copy.node, Copy::kGone);
+    if (copy.state == Copy::kGone || !IsUnlisted(copy)) continue;
+    IssueReceipt(entry, copy);
+    Set(entry, copy.node, Copy::kGone);
   }
+}
+
+// An entry that is neither described nor inherited is what an aborted put has left.
+void Catalog::IssueReceipt(const Entry& entry, const Copy& copy) {
+  const NodeInfo& node = services_.roster[copy.node];
+  const bool inherited = entry.inherited || entry.term != tenure_.term();
+  const bool alive = entry.phase == Entry::kLive && (entry.described || inherited) && !HasExpired(entry);
+  const bool may_return =
+      attached(node.id) ? tenure_.log().draft().head.has_checkpoint() : tenure_.views().IsWelcome(node.id);
+  if (alive && may_return && copy.state != Copy::kGone && copy.state != Copy::kRelay)
+    tenure_.tombstones().receipts().Issue(node, entry.key, entry.version, entry.digest.str());
 }
 
 // The standby must cease to know them before it loses any of their entries.
@@ -219,7 +232,7 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
 Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* entry) const {
   Unheard unheard = UnheardOf(entry);
   unheard.passed_by |=
-      tenure_.tombstones().AwaitFirstChange() ||
+      tenure_.tombstones().receipts().NeedTombstone(key) || tenure_.tombstones().AwaitFirstChange() ||
       tenure_.checkpoints().MayBeOnADisk(key, entry != nullptr && entry->phase >= Entry::kLive);
   return unheard;
 }

@@ -53,6 +53,8 @@ class Catalog {
   // A copy that the node's latest inventory did not list is gone. Each entry finds that out when it is next
   // used, so that neither an inventory nor a takeover costs a pass over all of them.
   void DropUnlisted(Entry& entry);
+  // The copy's node, or one of its drives, may have gone away with it. See AbsentHolders.
+  void IssueReceipt(const Entry& entry, const Copy& copy);
   // Frees the entries that only absent nodes may hold, at the cost of a tombstone for every change.
   void ForgetAbsentNodes(const io::Callback& done);
   // Caches the manifest in the entry, if there is room. Without it, readers get the manifest from a holder.

@@ -29,6 +29,8 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   if (tombstones.Ends(item.key(), origin.stamp) || (entry != nullptr && entry->phase == Entry::kRetiring))
     return false;
 
+  if (item.behind() && !IsAlive(node, item, entry)) return false;
+
   // A writer chooses its versions, and can give one to other bytes or to a later put.
   const bool same = entry != nullptr && entry->version == version && entry->digest == item.digest() &&
                     (!entry->described || entry->origin.stamp == origin.stamp);
@@ -64,6 +66,16 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   const bool unfinished = prepared || origin.expires_ms < entry->origin.expires_ms;
   unfinished ? puts_.FinishCommit(*entry, node, provisional) : CountAsHeld(*entry, node, item);
   return true;
+}
+
+// For a version that no tombstone ends, though one that the log has dropped may have. The index itself knows
+// of what was put between an earlier inventory and a lease that never came.
+bool NodeReports::IsAlive(NodeId node, const wire::Inventory::Item& item, const Entry* entry) {
+  catalog_.tenure().attachments()[node].behind = true;
+  const Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
+  if (copy != nullptr) catalog_.IssueReceipt(*entry, *copy);
+  return catalog_.tenure().tombstones().receipts().Has(item.key(), wire::VersionOf(item.version()),
+                                                       item.digest());
 }
 
 void NodeReports::CountAsHeld(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
@@ -153,6 +165,7 @@ void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
   Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
   if (copy == nullptr || copy->state != (loss.relay() ? Copy::kRelay : Copy::kHeld)) return;
   reconciler_.replica_sets().Update(*entry);  // The copy may have just taken a failed member's place.
+  if (!loss.evicted()) catalog_.IssueReceipt(*entry, *copy);
   copy->reported_gone |= !loss.relay();
   copy->failed |= !loss.relay() && !loss.evicted();
   catalog_.Set(*entry, node, Copy::kGone);

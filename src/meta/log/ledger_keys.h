@@ -51,7 +51,13 @@ inline std::string TombstoneBatch(uint32_t shard, uint64_t number) {
   return fmt::format("{}{:016x}", Tombstones(shard), number);
 }
 
-// Of a list or a batch.
+// They are read, and swept, with the tombstones.
+inline std::string Receipts(uint32_t shard) { return Tombstones(shard) + "receipts/"; }
+inline std::string ReceiptCell(uint32_t shard, uint32_t id) {
+  return fmt::format("{}{:08x}", Receipts(shard), id);
+}
+
+// Of a list, a batch or a cell of receipts.
 inline uint64_t LastNumberOf(const std::string& key) {
   return std::strtoull(key.c_str() + key.rfind('/') + 1, nullptr, 16);
 }

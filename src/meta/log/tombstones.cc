@@ -77,11 +77,13 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
   }
   const auto head = std::make_shared<const wire::LogHead>(log_.draft().head);
   for (const wire::Tombstone& tombstone : head->tombstones()) Note(tombstone, head->next_batch());
-  if (!leftovers && head->first_batch() == head->next_batch()) return;
+  const bool has_receipts = receipts_.BeginLoad(/*sound=*/!leftovers);
+  if (!leftovers && !has_receipts && head->first_batch() == head->next_batch()) return;
 
   const auto found = std::make_shared<std::deque<Batch>>();
   const auto last = std::make_shared<wire::TombstoneBatch>();
   auto take = [this, head, found, last](const ledger::Cell& cell) {
+    if (receipts_.Take(cell)) return;
     const uint64_t number = keys::LastNumberOf(cell.key);
     if (number < head->first_batch() || number >= log_.draft().head.next_batch())
       return services_.writer.Write({cell.key});
@@ -113,6 +115,7 @@ void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found,
   for (const Batch& batch : found) missing ^= batch.token;
   batches_.insert(batches_.begin(), std::make_move_iterator(found.begin()),
                   std::make_move_iterator(found.end()));
+  receipts_.EndLoad(/*sound=*/missing == 0);
   if (missing == 0) return OfferLoadedBatch(last);
 
   spdlog::error(
@@ -151,10 +154,14 @@ size_t Tombstones::MostBatches() const {
                  services_.membership.map().shards_size();
 }
 
+// Each may come to keep a tombstone, and those must leave room for others.
+size_t Tombstones::MostReceipts() const { return MostBatches() * kPerBatch / 2; }
+
+bool Tombstones::ledger_is_full() const { return services_.ledger.space().share_used() >= kRefuseFrom; }
+
 // The slack is for those that come between two trims.
 bool Tombstones::full() const {
-  return batches_.size() > MostBatches() + MostBatches() / 8 + 1 ||
-         services_.ledger.space().share_used() >= kRefuseFrom;
+  return batches_.size() > MostBatches() + MostBatches() / 8 + 1 || ledger_is_full();
 }
 
 bool Tombstones::AwaitFirstChange() const {
@@ -233,14 +240,26 @@ Stamp Tombstones::BaseToFit(Stamp limit) const {
   return base;
 }
 
+void Tombstones::CarryForward(KeyHash key, const Latest& latest, Stamp logged) {
+  wire::Tombstone& tombstone = *log_.Amend().head.add_tombstones();
+  tombstone.set_key_high(key.first);
+  tombstone.set_key_low(key.second);
+  wire::SetStamp(tombstone.mutable_stamp(), latest.stamp);
+  tombstone.set_of_put(latest.of_put);
+  Added(tombstone, logged);
+}
+
 // A repair raises the base too. But a node that was synced by an owner on another ledger still needs these.
 void Tombstones::DropUpToBase() {
-  for (; loaded() && batches_.size() > MostBatches() && batches_.front().logged <= log_.draft().base();
-       batches_.pop_front()) {
-    const Batch& oldest = batches_.front();
+  while (loaded() && batches_.size() > MostBatches() && batches_.front().logged <= log_.draft().base()) {
+    const Batch oldest = std::move(batches_.front());
+    batches_.pop_front();
     for (const KeyHash& key : oldest.keys) {
       const auto found = by_key_.find(key);
-      if (found != by_key_.end() && found->second.batch == oldest.number) by_key_.erase(found);
+      if (found == by_key_.end() || found->second.batch != oldest.number) continue;
+      const Latest latest = found->second;
+      by_key_.erase(found);
+      if (receipts_.KeepTombstone(key.first)) CarryForward(key, latest, oldest.logged);
     }
     wire::LogHead& head = log_.Amend().head;
     head.set_first_batch(oldest.number + 1);

@@ -2,7 +2,8 @@
 // One for a namespace and its slash, which is no key, does so for every key of that namespace.
 //
 // The latest few are in the log's head, and the rest in cells of their own, which a new owner reads in the
-// background. When they outgrow their budget the oldest go, and the log's base rises past them.
+// background. When they outgrow their budget the oldest go, and the log's base rises past them. Those
+// of keys that have receipts are logged again instead.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -11,6 +12,7 @@
 #include <optional>
 
 #include "meta/log/ledger_scan.h"
+#include "meta/log/receipts.h"
 #include "meta/log/shard_log.h"
 
 namespace rangewell::meta {
@@ -24,6 +26,8 @@ class Tombstones {
   // Once the log has begun. `leftovers` says that an earlier log's may be in the ledger.
   void Load(bool leftovers, io::Callback on_loaded);
   bool loaded() const { return !loading_; }
+  Receipts& receipts() { return receipts_; }
+  const Receipts& receipts() const { return receipts_; }
 
   bool Ends(std::string_view key, Stamp version) const;
   // Whether the put with this very stamp has ended the key's older versions, and so must take effect.
@@ -31,6 +35,7 @@ class Tombstones {
 
   // Changes that need a tombstone are refused meanwhile.
   bool full() const;
+  bool ledger_is_full() const;
   // A pool that no operator ordered may stand in for one whose ledger is late. That pool's disks must learn,
   // whenever they come, that a shard has changed here. So its first change needs one, which raises the floor.
   bool AwaitFirstChange() const;
@@ -63,12 +68,15 @@ class Tombstones {
   void Loaded(const wire::LogHead& head, std::deque<Batch> found, const wire::TombstoneBatch& last);
   void OfferLoadedBatch(const wire::TombstoneBatch& last);
   void Added(const wire::Tombstone& tombstone, Stamp logged);
+  void CarryForward(KeyHash key, const Latest& latest, Stamp logged);
   void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;
+  size_t MostReceipts() const;
 
   Services& services_;
   ShardLog& log_;
   std::function<bool()> members_synced_;
+  Receipts receipts_{services_, log_, [this] { return MostReceipts(); }};
   absl::btree_map<KeyHash, Latest> by_key_;
   // These two save most of the hashing in an inventory.
   Stamp newest_;

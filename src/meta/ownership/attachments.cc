@@ -113,6 +113,7 @@ void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news)
   if (attachment.from_disk && !attachment.knows_gaps)  // It would serve what it ought to hold.
     base = std::max(base, StampAt(DoubtedBefore(log_.draft().head), kLongAgo));
   wire::SetStamp(news.mutable_list_from(), base);
+  news.set_takes_receipts(tombstones_.receipts().any());
   news.set_doubted_before(DoubtedBefore(log_.draft().head));
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
   attachment.synced = std::max(attachment.synced, base);

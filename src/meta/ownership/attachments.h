@@ -50,6 +50,7 @@ struct Attachment {
   uint64_t view_held = 0;
   int broken_off = 0;  // Earlier attachments in a row that ended while it might hold any key.
   bool on_trial = false;
+  bool behind = false;         // Its inventory has had replicas that only a receipt could keep.
   bool ousted = false;         // With kToReset: it is to hold the shard.
   bool risk_accepted = false;  // An operator wants what it holds to be served.
 

@@ -33,7 +33,7 @@ bool Checkpoints::Counts(const NodeInfo& node) const {
 
 // Nothing if the pool has no disks.
 std::optional<Stamp> Checkpoints::OldestLabel() const {
-  if (drives_.any_left_out()) return Stamp();
+  if (drives_.hold_checkpoint()) return Stamp();
   std::optional<Stamp> oldest;
   for (const NodeInfo& node : services_.roster.nodes()) {
     if (!Counts(node)) continue;

@@ -16,8 +16,9 @@ namespace rangewell::meta {
 
 class Checkpoints {
  public:
-  Checkpoints(Services& services, ShardLog& log, Attachments& attachments, const Views& views)
-      : services_(services), log_(log), attachments_(attachments), views_(views) {}
+  Checkpoints(Services& services, ShardLog& log, Attachments& attachments, const Views& views,
+              const Receipts& receipts)
+      : services_(services), log_(log), attachments_(attachments), views_(views), receipts_(receipts) {}
 
   void Admit(const NodeInfo& node);  // Before it is given a lease.
   void Advance();                    // Called only while the shard is open and its owner confirmed.
@@ -40,7 +41,8 @@ class Checkpoints {
   ShardLog& log_;
   Attachments& attachments_;
   const Views& views_;
-  NamedDrives drives_{services_, log_, [this](const NodeInfo& node) {
+  const Receipts& receipts_;
+  NamedDrives drives_{services_, log_, receipts_, [this](const NodeInfo& node) {
                         return Counts(node) && (node.up() || views_.IsWelcome(node.id));
                       }};
   absl::flat_hash_map<uint64_t, Time> notes_;  // By the key's hash.

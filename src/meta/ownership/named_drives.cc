@@ -151,10 +151,14 @@ void NamedDrives::Update() {
   const NodeList::Drives emptied = Emptied();
   const auto before = std::exchange(left_out_since_, {});
   NodeList::Drives named = present;
+  hold_checkpoint_ = false;
   for (const Drive& drive : Unaccounted(Named(), present)) {
     if (std::ranges::binary_search(emptied, drive) || IsNeedless(drive)) continue;
     const Time since = before.contains(drive.id) ? before.at(drive.id) : services_.loop.Now();
-    if (StampAt(log_.epoch(), since) < log_.draft().base()) continue;
+    const std::optional<Stamp> issued = receipts_.IssuedFor(drive.id);
+    const bool passed = issued.value_or(StampAt(log_.epoch(), since)) < log_.draft().base();
+    if (passed && !issued) continue;
+    hold_checkpoint_ |= !passed;
     left_out_since_[drive.id] = since;
     named.push_back(drive);
   }
@@ -165,7 +169,7 @@ void NamedDrives::Update() {
 
 std::vector<uint64_t> NamedDrives::LongLeftOut() const {
   std::vector<uint64_t> ids;
-  if (!any_left_out()) return ids;
+  if (left_out_since_.empty()) return ids;
   for (const Drive& drive : ToForget(std::string(wire::kAbsentNodes))) {
     const auto since = left_out_since_.find(drive.id);
     if (since != left_out_since_.end() && since->second + kLease / 2 <= services_.loop.Now())

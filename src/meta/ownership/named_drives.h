@@ -2,24 +2,28 @@
 //
 // A drive is named from when a node reports it. It is struck off when its node is drained or stops with
 // nothing on it, when an operator forgets it, or when the log has lost a change that it may have missed.
+// In the last case one that has receipts stays named, and only ceases to hold the checkpoint back.
 //
 // An older release names no drives. A *placeholder* stands for those of each of its nodes, until a node at
 // that address has shown that it lacks none.
 #pragma once
 
-#include "meta/log/shard_log.h"
+#include "meta/log/receipts.h"
 
 namespace rangewell::meta {
 
 class NamedDrives {
  public:
   // `counts` says whether a node's label holds the checkpoint back, and so stands for its drives.
-  NamedDrives(Services& services, ShardLog& log, std::function<bool(const NodeInfo&)> counts)
-      : services_(services), log_(log), counts_(std::move(counts)) {}
+  NamedDrives(Services& services, ShardLog& log, const Receipts& receipts,
+              std::function<bool(const NodeInfo&)> counts)
+      : services_(services), log_(log), receipts_(receipts), counts_(std::move(counts)) {}
 
   void Update();
+  const NodeList::Drives& Named() const;
   // A drive is *left out* if no such node had it at the last update.
-  bool any_left_out() const { return !left_out_since_.empty(); }
+  bool IsLeftOut(uint64_t id) const { return left_out_since_.contains(id); }
+  bool hold_checkpoint() const { return hold_checkpoint_; }
   // Not those that a restart or a new stream explains, nor those of a node that is itself still awaited.
   std::vector<uint64_t> LongLeftOut() const;
   // Whether a node has been drained of all but a drive that may be its own: one that was last at its address,
@@ -34,7 +38,6 @@ class NamedDrives {
  private:
   using Drive = NodeList::Drive;
 
-  const NodeList::Drives& Named() const;
   void AddPlaceholders();
   bool IsNeedless(const Drive& drive) const;
   NodeList::Drives Present() const;
@@ -44,8 +47,10 @@ class NamedDrives {
 
   Services& services_;
   ShardLog& log_;
+  const Receipts& receipts_;
   const std::function<bool(const NodeInfo&)> counts_;
   std::map<uint64_t, Time> left_out_since_;  // By id.
+  bool hold_checkpoint_ = false;
 };
 
 }  // namespace rangewell::meta

@@ -138,7 +138,9 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   if (HoldsAllSinceOusted(report)) return;
   Attachment& attachment = attachments_[node.id];
   attachment.ousted = MustHold(node, report);
-  if (attachment.ousted || !views_.IsOnRoster(node, MemorySyncedOf(report)))
+  // One that is behind the base keeps only what has a receipt, on the roster or not.
+  const bool by_receipts = tombstones_.receipts().any() && MemorySyncedOf(report) < log_.counted().base();
+  if (attachment.ousted || (!by_receipts && !views_.IsOnRoster(node, MemorySyncedOf(report))))
     attachment.state = Attachment::kToReset;
 }
 

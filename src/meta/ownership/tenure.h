@@ -71,7 +71,7 @@ class Tenure {
   Tombstones tombstones_{services_, log_, [this] { return views_.MembersWereSynced(); }};
   Attachments attachments_{services_, log_, tombstones_};
   Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
-  Checkpoints checkpoints_{services_, log_, attachments_, views_};
+  Checkpoints checkpoints_{services_, log_, attachments_, views_, tombstones_.receipts()};
   Gaps gaps_{log_};
   std::shared_ptr<Index> index_;
 

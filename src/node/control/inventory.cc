@@ -78,6 +78,7 @@ const wire::Message* InventoryStream::Next(Store& store, size_t shard_count, Tim
   inventory.set_more(resume_at_.has_value());
   if (!resume_at_) {
     listing_.clear();
+    std::erase_if(behind_, [&](const auto& shard) { return !waiting_.contains(shard.first); });
     return &message_;
   }
 
@@ -101,7 +102,10 @@ void InventoryStream::ListReplicas(Store& store, size_t budget, Time now) {
   int count = 0;
   const auto add = [&](const Replica& replica) {
     if (!IsListed(store, replica)) return;
-    Describe(replica, now, count < items.size() ? items[count] : *items.Add());
+    wire::Inventory::Item& item = count < items.size() ? items[count] : *items.Add();
+    Describe(replica, now, item);
+    const auto behind = behind_.find(resume_at_->shard);
+    item.set_behind(behind != behind_.end() && behind->second.contains(replica.version));
     ++count;
   };
   while (resume_at_ && budget > 0) {

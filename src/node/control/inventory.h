@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "node/store.h"
 #include "wire/messages.pb.h"
@@ -20,12 +21,18 @@ class InventoryStream {
                            Time now);
   const wire::Message* Answered(Store& store, size_t shard_count, Time now);
 
+  // Before their shard is added. See behind_replicas.h.
+  void NoteBehind(uint32_t shard, const std::vector<Version>& versions) {
+    behind_[shard].insert(versions.begin(), versions.end());
+  }
+
  private:
   const wire::Message* Next(Store& store, size_t shard_count, Time now);
   void ListReplicas(Store& store, size_t budget, Time now);
 
   std::map<uint32_t, uint64_t> listing_;  // The term of each shard in the pass that is under way.
   std::map<uint32_t, uint64_t> waiting_;
+  std::map<uint32_t, std::set<Version>> behind_;  // Of some of the shards in those two.
   struct Position {
     uint32_t shard = 0;
     Version version;

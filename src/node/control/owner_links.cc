@@ -468,6 +468,8 @@ void OwnerLinks::HandleShards(Link& link) {
     }
   }
   JudgeDisks(effects);
+  for (const auto& [shard, behind] : effects.behind)
+    link.inventory.NoteBehind(shard, ListBehind(store_, disk_labels_, shard, behind));
   FollowHolds(effects);
   FollowClock(link);
   for (const uint32_t shard : effects.recovered) store_.ObserveRecovery(shard);

@@ -187,7 +187,8 @@ bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
   was_away_ = std::exchange(listed_, true) && now >= lease_ends();
   const auto catch_up = [&](Stamp& synced, Stamp base) {
     const bool behind = was_away_ && synced < base;
-    synced = std::max(synced, base);
+    if (!behind || !news.takes_receipts())
+      synced = std::max(synced, base);  // Or it stays behind, until a lease.
     if (behind) emptied_in_ = epoch_;
     return behind;
   };

@@ -9,11 +9,17 @@ namespace {
 
 void BeginInventory(ShardState& state, const wire::ShardNews& news, Time now, ShardTable::Effects& effects) {
   if (now >= state.lease_ends()) effects.without_relays.insert(news.index());
-  if (state.BeginInventory(news, now))
+  const Behind behind{state.BeginInventory(news, now), state.only_from_disk(),
+                      wire::StampOf(news.list_from())};
+  if (news.takes_receipts()) {
+    if (behind.missed_changes || state.from_disk()) effects.behind[news.index()] = behind;
+  } else if (behind.missed_changes) {
     (state.only_from_disk() ? effects.emptied_but_for_disks : effects.emptied).insert(news.index());
+  }
   if (const uint64_t before = state.TakeVerdict(news)) effects.dropped_before[news.index()] = before;
   if (state.HoldIfInDoubt(news)) effects.newly_held.insert(news.index());
-  if (state.from_disk()) effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
+  if (state.from_disk() && !news.takes_receipts())
+    effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
   effects.to_list[news.index()] = state.term();
 }
 

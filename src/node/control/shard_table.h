@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "node/control/behind_replicas.h"
 #include "node/control/shard_state.h"
 
 namespace rangewell::node {
@@ -20,6 +21,7 @@ class ShardTable {
     std::set<uint32_t> emptied;
     std::map<uint32_t, Stamp> oldest_labels;  // A disk with an older one loses what it brought of that shard.
     std::set<uint32_t> emptied_but_for_disks;     // Those that are still believed.
+    std::map<uint32_t, Behind> behind;            // In place of those three, if the owner has receipts.
     std::set<uint32_t> recovered;                 // What it found of these on its disks becomes readable.
     std::map<uint32_t, uint64_t> dropped_before;  // What was put before that epoch goes.
     std::set<uint32_t> newly_held;

@@ -259,8 +259,14 @@ void DiskLabels::Judge(uint32_t shard, Stamp oldest_label) {
 }
 
 bool DiskLabels::Believes(uint32_t shard, const Version& version) const {
+  return LabelOver(shard, version).has_value();
+}
+
+std::optional<Stamp> DiskLabels::LabelOver(uint32_t shard, const Version& version) const {
   const auto found = std::ranges::find(taken_, disk_.LogOf(version), &Found::log);
-  return found != taken_.end() && found->control.shards(static_cast<int>(shard)).from_disk();
+  if (found == taken_.end()) return std::nullopt;
+  const kept::Shard& label = found->control.shards(static_cast<int>(shard));
+  return label.from_disk() ? std::optional(LastLeaseOf(label)) : std::nullopt;
 }
 
 void DiskLabels::Tick() {

@@ -58,6 +58,8 @@ class DiskLabels {
   // Drops what the drives with an older label have brought of the shard.
   void Judge(uint32_t shard, Stamp oldest_label);
   bool Believes(uint32_t shard, const Version& version) const;  // Whether it is on one of the others.
+  // The label that the replica rests on, until its shard has had a lease.
+  std::optional<Stamp> LabelOver(uint32_t shard, const Version& version) const;
 
   // Writes a last label, and says whether every drive has answered. Nothing is saved afterwards.
   void Close(std::function<void(bool)> done);

@@ -1,6 +1,7 @@
 // A node that starts from a disk keeps its objects, and no disk brings back one that was removed or replaced.
 #include "meta/log/cell_checksum.h"
 #include "node/store_disk.h"
+#include "stories/ledger/overflow.h"
 #include "stories/story.h"
 #include "wire/fields.h"
 
@@ -82,6 +83,27 @@ class Disks : public Story {
       EXPECT_CODE(Remove("changing"), kOk);
       sim->RunFor(kCheckpointed);
     }
+  }
+
+  // The log turns over, and then again under new servers that never heard of the holder.
+  void Overflow() {
+    sim->RunFor(kCheckpointed);
+    const Stamp checkpoint = wire::StampOf(Head("k").checkpoint());
+    ChangeManyOtherKeys(*sim);
+    ASSERT_GT(wire::StampOf(Head("k").base()), checkpoint);
+    RestartMetas();
+    ChangeManyOtherKeys(*sim);
+  }
+
+  // The first seeds change "k" before the log turns over, and the later ones when the index has forgotten it.
+  void ExpectEndedThroughOverflows(const std::function<void()>& change) {
+    BeginWithOneCopy();
+    sim->Kill(*holder);
+    GetParam() <= 2 ? sim->RunFor(kCheckpointed) : Overflow();
+    change();
+    Overflow();
+    sim->Start(*holder);
+    ExpectNeverServed(*holder);
   }
 
   // The pool forgets the key, and then forgets a second version too.
@@ -734,6 +756,95 @@ TEST_P(Disks, PutsStillWaitForTheLedgerAfterATakeoverWhileOneIsLeftOut) {
   EXPECT_GT(Total(&Stats::tombstones), tombstones);
 }
 
+TEST_P(Disks, ThoseOfANodeThatIsDownOutlastAnyChangesOfOtherKeys) {
+  BeginWithOneCopy();
+  sim->Kill(*holder, /*lose_power=*/GetParam() % 2 == 0);
+  Overflow();
+  sim->Start(*holder);
+  ExpectServed(*holder);
+  sim->RunFor(kCheckpointed);
+  EXPECT_EQ(Head("k").receipt_cells_size(), 0);
+  Restart(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, SoDoesOneThatIsLeftOutAndItStaysNamed) {
+  BeginWithOneCopy();
+  LeaveOut();
+  Overflow();
+  EXPECT_EQ(CountLeftOut(), backup.size());
+  const uint64_t tombstones = Total(&Stats::tombstones);
+  EXPECT_TRUE(Put("new").yes);
+  EXPECT_EQ(Total(&Stats::tombstones), tombstones);
+  StartFromBackup(NodeOtherThan(*holder));
+  ExpectServed(NodeOtherThan(*holder));
+}
+
+TEST_P(Disks, SoDoesOneThatIsHeldAndItCostsItsNodeNothingWhenItAnswers) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  AwaitMissForSilence();
+  Overflow();
+  const std::vector<node::Holding> in_memory = holder->node->store().List();
+  ASSERT_FALSE(in_memory.empty());
+  if (GetParam() > 2) RestartMetas();
+  EndSilence();
+  Until([&] { return HeldDrives() == 0; });
+  ExpectServed(*holder);
+  for (const node::Holding& kept : in_memory) EXPECT_TRUE(holder->Holds(kept.version)) << kept.key;
+}
+
+// No index has what its node has kept, so only the node can say that this is not behind.
+TEST_P(Disks, OneThatIsFarBehindCostsKeptMemoryNothingUnderNewServers) {
+  BeginWithOneCopy();
+  LeaveOut();
+  Overflow();
+  EXPECT_TRUE(Put("in memory", /*replicas=*/3).yes);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  SwapDisks(*holder, backup);
+  for (Program& node : sim->nodes()) {
+    if (&node != holder) sim->Kill(node);
+  }
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  sim->Resume(*holder);
+  ExpectServed(*holder);
+  EXPECT_TRUE(holder->Holds(Latest("in memory").version));
+}
+
+TEST_P(Disks, ButNoneBringsBackWhatWasRemovedMeanwhile) {
+  ExpectEndedThroughOverflows([&] { EXPECT_CODE(Remove("k"), kOk); });
+}
+
+TEST_P(Disks, NorWhatWasReplacedMeanwhile) {
+  ExpectEndedThroughOverflows([&] {
+    EXPECT_TRUE(Put("k").yes);
+    Lose("k");
+  });
+}
+
+TEST_P(Disks, NorWhatWasClearedMeanwhile) {
+  ExpectEndedThroughOverflows([&] { EXPECT_CODE(sim->Await(sim->Clear(0, 30s)), kOk); });
+}
+
+// The receipt is for the key's next version, which is on another node.
+TEST_P(Disks, NorDoesAnOldCopyOfOneWhoseKeyHasAReceipt) {
+  BeginWithOneCopy();
+  EXPECT_TRUE(Remove("k").yes);
+  ChangeManyOtherKeys(*sim);
+  EXPECT_TRUE(Put("k", /*replicas=*/1).yes);
+  Program& away = *Holders("k").at(0);
+  MakeAbsent(away);
+  Overflow();
+  ASSERT_GT(Head("k").receipt_cells_size(), 0);
+  Program& other = NodeOtherThan(away);
+  StartFromBackup(other);
+  AwaitLease(other);
+  EXPECT_FALSE(other.Holds(version));
+  sim->Resume(away);
+  AwaitLease(away);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
 TEST_P(Disks, OneThatIsLeftOutIsAwaitedBesideItsClone) {
   BeginWithAClone();
   LeaveOut();
@@ -754,8 +865,9 @@ TEST_P(Disks, OneThatIsLeftOutCanBeForgottenBesideItsClone) {
   EXPECT_EQ(CountLeftOut(), 0U);
 }
 
-// A known issue. The pool takes the clone for the original, which has moved.
-TEST_P(Disks, ButAnOriginalThatNeverRanBesideItsCloneIsStillEmptied) {
+// It cannot be told from an old copy of a drive that has moved. With the later seeds the clone is down by
+// then.
+TEST_P(Disks, AnOriginalThatNeverRanBesideItsCloneKeepsOnlyWhatHasAReceipt) {
   BeginWithOneCopy();
   sim->Kill(*holder);
   backup = std::exchange(holder->media, {});
@@ -768,9 +880,10 @@ TEST_P(Disks, ButAnOriginalThatNeverRanBesideItsCloneIsStillEmptied) {
   sim->RunFor(kCheckpointed);
   sim->Start(*holder);
   ChangeOtherKeys();
-  sim->Kill(clone);
+  if (GetParam() > 2) sim->Kill(clone), sim->RunFor(5s);
   StartFromBackup(*holder);
-  ExpectNeverServed(*holder);
+  GetParam() > 2 ? ExpectServed(*holder) : ExpectNeverServed(*holder);
+  EXPECT_CODE(Read("k", 0, 5s), kOk);
 }
 
 TEST_P(Disks, OneThatHasMovedIsNotTakenForAClone) {

@@ -1,4 +1,7 @@
 // All namespaces share a shard's log.
+#include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
+#include "stories/ledger/overflow.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -13,6 +16,47 @@ class SharedLog : public Story {
     Put("k", /*replicas=*/1);
     sleeper = Holders("k")[0];
     MakeAbsentAndUnknown(*sleeper);
+  }
+
+  // The same, but the servers that saw it go have had the time to write its receipts.
+  void BeginWithAKnownSleeper() {
+    Begin({.metas = 1, .shards = 1});
+    sleeper = &PutOnAbsentNode("k");
+    RestartMetas();
+    sim->RunFor(15s);
+  }
+
+  // The log turns over, so that only receipts tell of the sleeper.
+  void ForgetAllButTheReceipts() {
+    BeginWithAKnownSleeper();
+    ChangeManyOtherKeys(*sim);
+    ASSERT_EQ(Head("k").absences_size(), 0);
+    ASSERT_EQ(ReceiptCells().size(), 1U);
+  }
+
+  std::vector<std::string> ReceiptCells() {
+    std::vector<std::string> cells;
+    for (const auto& [key, value] : sim->ledger().contents().cells) {
+      if (key.starts_with(meta::keys::Receipts(0))) cells.push_back(key);
+    }
+    return cells;
+  }
+
+  // While no server runs.
+  void EditLedger(const std::function<void(LedgerService::Contents&)>& edit) {
+    sim->Kill(sim->metas()[0]);
+    sim->RunFor(1s);
+    LedgerService::Contents contents = sim->ledger().contents();
+    edit(contents);
+    sim->ledger().Replace(std::move(contents));
+    sim->Start(sim->metas()[0]);
+    sim->RunFor(15s);
+  }
+
+  bool ReturnsWith(const Version& version) {
+    sim->Resume(*sleeper);
+    sim->RunFor(10s);
+    return sleeper->Holds(version);
   }
 
   // Another namespace makes 200 calls, and then the holder returns.
@@ -44,8 +88,79 @@ TEST_P(SharedLog, ATenantsLoopOfClearsCostsNoOtherAnObject) {
   }));
 }
 
-// A known issue.
-TEST_P(SharedLog, ButItsRemovesStillDoOnceTheLogOverflows) {
+TEST_P(SharedLog, NorDoItsRemoves) {
+  BeginWithAKnownSleeper();
+  sim->ledger().space.quota = 1000;
+  EXPECT_TRUE(OutlastsCallsOf([](client::Engine& engine, int i, const auto& done) {
+    engine.RemoveAsync(std::to_string(i), 30s, [done](const auto& result) { done(result.ok()); });
+  }));
+  EXPECT_GT(Head("k").base().epoch(), 0U);
+  EXPECT_TRUE(ReceiptCells().empty());
+}
+
+TEST_P(SharedLog, AChangeOfTheSleepersKeyIsKeptForGoodAndNoOtherIsLogged) {
+  ForgetAllButTheReceipts();
+  const Version version = Latest("k").version;
+  if (GetParam() % 2 == 0) RestartMetas(), sim->RunFor(15s);
+  const uint64_t tombstones = Total(&meta::Stats::tombstones);
+  EXPECT_TRUE(Put("new").yes);
+  EXPECT_CODE(Remove("k"), kOk);
+  EXPECT_EQ(Total(&meta::Stats::tombstones), tombstones + 1);
+  MakeAbsentAndUnknown(NodeOtherThan(*sleeper));
+  ChangeManyOtherKeys(*sim);
+  EXPECT_FALSE(ReturnsWith(version));
+}
+
+TEST_P(SharedLog, ANewOwnerLogsEveryChangeUntilItHasReadTheReceipts) {
+  ForgetAllButTheReceipts();
+  const Version version = Latest("k").version;
+  RestartMetas();
+  sim->ledger().loses_read = [&] { return Total(&meta::Stats::cold_takeovers) > 0; };
+  EXPECT_CODE(Remove("k"), kOk);
+  sim->ledger().loses_read = nullptr;
+  EXPECT_FALSE(ReturnsWith(version));
+}
+
+// An older release passes them on, and logs nothing for their sake.
+TEST_P(SharedLog, ReceiptsAreVoidOnceAnOwnerHasNotKeptThem) {
+  ForgetAllButTheReceipts();
+  EditLedger([&](LedgerService::Contents& contents) {
+    wire::LogHead head = Head("k");
+    head.set_receipts_kept_in(head.history(0).term());
+    contents.cells.at(HeadCell("k")) = *meta::CheckedCell(HeadCell("k"), head).value;
+  });
+  EXPECT_TRUE(ReceiptCells().empty());
+  const Version version = Latest("k").version;
+  EXPECT_CODE(Remove("k"), kOk);
+  EXPECT_FALSE(ReturnsWith(version));
+}
+
+// As when only one member of the ledger has lost it.
+TEST_P(SharedLog, ACellOfReceiptsThatWasMissedCountsForNothingWhenItIsBack) {
+  ForgetAllButTheReceipts();
+  const Version version = Latest("k").version;
+  const std::string cell = ReceiptCells().at(0);
+  const std::string value = sim->ledger().contents().cells.at(cell);
+  EditLedger([&](LedgerService::Contents& contents) {
+    GetParam() % 2 == 0 ? void(contents.cells.erase(cell)) : void(contents.cells.at(cell) = "damaged");
+  });
+  EXPECT_CODE(Remove("k"), kOk);
+  EditLedger([&](LedgerService::Contents& contents) { contents.cells[cell] = value; });
+  EXPECT_FALSE(ReturnsWith(version));
+}
+
+TEST_P(SharedLog, ForgettingANodeEndsItsReceipts) {
+  ForgetAllButTheReceipts();
+  RestartMetas();
+  sim->RunFor(15s);
+  EXPECT_TRUE(sim->Forget(GetParam() % 2 == 0 ? "absent" : sleeper->address).ok());
+  sim->RunFor(1s);
+  EXPECT_TRUE(ReceiptCells().empty());
+  sim->Kill(*sleeper);
+}
+
+// A limit. Every server that knew the sleeper's keys has died with it, so any change may be of one of them.
+TEST_P(SharedLog, ButOtherKeysStillCostANodeThatWentTogetherWithEveryServer) {
   BeginWithASleeper();
   EXPECT_FALSE(OutlastsCallsOf([](client::Engine& engine, int i, const auto& done) {
     engine.RemoveAsync(std::to_string(i), 30s, [done](const auto& result) { done(result.ok()); });

@@ -1,0 +1,163 @@
+#include "meta/index/absent_holders.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/ids.h"
+#include "wire/absent_nodes.h"
+
+namespace rangewell::meta {
+namespace {
+
+// A process is replaced sooner. No put can take the place of a silent holder's version before a lease is
+// over.
+constexpr Duration kAwayAfter = 2s;
+// A node's label is newer than any receipt by then, unless one of its drives is held.
+constexpr Duration kLabelledWithin = 20s;
+constexpr Duration kLookForReturnsEvery = 5s;
+constexpr size_t kEntriesPerStep = 256;
+
+// What the nodes that have caught up stand for.
+class Returns {
+ public:
+  explicit Returns(Catalog& catalog) {
+    for (const NodeList::Drive& drive : catalog.tenure().checkpoints().drives().Named())
+      ++drives_[drive.id].names;
+    for (const NodeInfo& node : catalog.services().roster.nodes()) {
+      if (node.stopped_run != 0) runs_.insert(node.stopped_run);
+      const Attachment& attachment = catalog.tenure().attachments()[node.id];
+      if (!catalog.attached(node.id) || !attachment.leased) continue;
+      runs_.insert(node.incarnation());
+      addresses_.insert(StableHash(node.address()));
+      for (const uint64_t id : node.heartbeat.drives()) drives_[id].labels.push_back(attachment.label);
+    }
+  }
+
+  // Copies of a drive share its id, and each is named.
+  bool Include(uint64_t address, const Receipts::Holder& holder) const {
+    bool back = addresses_.contains(address) || runs_.contains(holder.run);
+    for (const uint64_t id : holder.drives) {
+      const auto drive = drives_.find(id);
+      if (drive == drives_.end()) continue;  // It has been drained or forgotten.
+      const auto is_newer = [&](std::optional<Stamp> label) { return label >= holder.issued; };
+      if (std::ranges::count_if(drive->second.labels, is_newer) < std::max(drive->second.names, 1))
+        return false;
+      back = true;
+    }
+    return back;
+  }
+
+ private:
+  struct Drive {
+    int names = 0;
+    absl::InlinedVector<std::optional<Stamp>, 1> labels;
+  };
+
+  absl::flat_hash_set<uint64_t> addresses_, runs_;
+  absl::flat_hash_map<uint64_t, Drive> drives_;
+};
+
+}  // namespace
+
+AbsentHolders::AbsentHolders(Catalog& catalog)
+    : catalog_(catalog),
+      services_(catalog.services()),
+      receipts_(catalog.tenure().tombstones().receipts()),
+      timer_(services_.loop.NewTimer()) {
+  Tick();
+}
+
+void AbsentHolders::Tick() {
+  timer_->Set(services_.loop.Now() + kHeartbeatInterval, [this] { Tick(); });
+  if (!catalog_.tenure().open() || !services_.membership.confirmed() || !passing_for_.empty()) return;
+  FindNodesAway();
+  if (!passing_for_.empty()) return ContinuePass();
+  if (services_.loop.Now() >= next_look_) EndNeedless();
+  WriteSome();
+}
+
+// A server that hears no node makes no change, and may well be the one that is cut off.
+void AbsentHolders::FindNodesAway() {
+  const Time now = services_.loop.Now();
+  const Views& views = catalog_.tenure().views();
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (!views.IsWelcome(node.id) || (node.up() && views.PlaceOf(node.id) == Views::kMember)) {
+      away_.erase(node.id);
+      continue;
+    }
+    const Time listed = catalog_.tenure().attachments()[node.id].listed;
+    Away& away = away_.try_emplace(node.id, Away{now, listed}).first->second;
+    if (away.listed != listed) away = {now, listed};
+    if (now >= away.since + kAwayAfter && services_.roster.count_up() > 0 &&
+        !std::exchange(away.passed, true))
+      passing_for_.insert(node.id);
+  }
+}
+
+void AbsentHolders::ContinuePass() {
+  passed_ = catalog_.tenure().index()->ForSome(passed_, kEntriesPerStep, [&](const Entry& entry) {
+    for (const Copy& copy : entry.copies) {
+      if (!passing_for_.contains(copy.node)) continue;
+      if (entry.phase < Entry::kLive) away_.at(copy.node).passed = false;
+      catalog_.IssueReceipt(entry, copy);
+    }
+  });
+  if (passed_) return services_.reconciler_turns.Run(0, lifetime_.Guard([this] { ContinuePass(); }));
+  passing_for_.clear();
+  EndNeedless();
+  WriteSome();
+}
+
+void AbsentHolders::EndNeedless() {
+  const std::vector<uint64_t> addresses = receipts_.Addresses();
+  if (addresses.empty()) return;
+  next_look_ = services_.loop.Now() + kLookForReturnsEvery;
+  for (const NodeList::Drive& drive : catalog_.tenure().checkpoints().drives().Named())
+    receipts_.NoteDrive(drive.address, drive.id);
+  const Returns returns(catalog_);
+  for (const uint64_t address : addresses) {
+    if (returns.Include(address, receipts_.HolderAt(address))) receipts_.End(address);
+  }
+}
+
+// One cell at a time, so that changes can pass in between. A takeover's inventories lack what was evicted
+// during it, and every node's receipts for those would be hundreds of cells in each shard.
+void AbsentHolders::WriteSome() {
+  if (writing_ || catalog_.tenure().tombstones().ledger_is_full()) return;
+  const NamedDrives& drives = catalog_.tenure().checkpoints().drives();
+  for (const uint64_t address : receipts_.Addresses()) {
+    const Receipts::Holder& holder = receipts_.HolderAt(address);
+    if (holder.first_unwritten == kNever) continue;
+    const auto is_there = [&](const auto& away) {
+      const NodeInfo& node = services_.roster[away.first];
+      return !node.displaced && StableHash(node.address()) == address;
+    };
+    if (services_.loop.Now() < holder.first_unwritten + kLabelledWithin &&
+        std::ranges::none_of(away_, is_there) &&
+        std::ranges::none_of(holder.drives, [&](uint64_t id) { return drives.IsLeftOut(id); }))
+      continue;
+    writing_ = true;
+    return receipts_.WriteSome(address, lifetime_.Guard([this] {
+      writing_ = false;
+      if (services_.membership.confirmed() && passing_for_.empty()) WriteSome();
+    }));
+  }
+}
+
+// Those of a node that is running go with its drives' names.
+std::vector<uint64_t> AbsentHolders::ToForget(const std::string& address) const {
+  std::vector<uint64_t> chosen = receipts_.Addresses();
+  if (address != wire::kAbsentNodes)
+    std::erase_if(chosen, [&](uint64_t each) { return each != StableHash(address); });
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (!chosen.empty() && (node.up() || catalog_.tenure().views().IsWelcome(node.id)))
+      std::erase(chosen, StableHash(node.address()));
+  }
+  return chosen;
+}
+
+void AbsentHolders::Forget(const std::string& address) {
+  for (const uint64_t chosen : ToForget(address)) receipts_.End(chosen);
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,49 @@
+// Decides which versions get receipts (see meta/log/receipts.h), and when those are no longer needed.
+//
+// A node that has been away for a few seconds gets one for each copy that the index has on it. A drive goes
+// away without its node, so the catalog also issues one for each copy that vanishes. Those reach the ledger
+// only if some drive then stays away.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "meta/index/catalog.h"
+
+namespace rangewell::meta {
+
+class AbsentHolders {
+ public:
+  explicit AbsentHolders(Catalog& catalog);
+
+  // These two take the same addresses as those of Views, and Forget follows that one's.
+  bool Names(const std::string& address) const { return !ToForget(address).empty(); }
+  void Forget(const std::string& address);
+
+ private:
+  struct Away {
+    Time since;
+    Time listed;  // As in its attachment.
+    bool passed = false;
+  };
+
+  void Tick();
+  void FindNodesAway();
+  void ContinuePass();
+  void EndNeedless();
+  void WriteSome();
+  std::vector<uint64_t> ToForget(const std::string& address) const;
+
+  Catalog& catalog_;
+  Services& services_;
+  Receipts& receipts_;
+  std::map<NodeId, Away> away_;
+  std::set<NodeId> passing_for_;       // The pass over the index that is under way, if any,
+  std::optional<std::string> passed_;  // and how far it has got.
+  bool writing_ = false;
+  Time next_look_ = kLongAgo;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,211 @@
+#include "meta/log/receipts.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+#include <ranges>
+
+#include "base/digest.h"
+#include "base/ids.h"
+#include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr size_t kPerCell = 1024;
+constexpr int kMaxCells = 1024;  // The head lists them, and is written again with every entry.
+
+// Nobody can find other bytes with the same hash, and so bring another namespace's object back.
+uint64_t HashOf(std::string_view bytes) {
+  uint64_t hash = 0;
+  std::memcpy(&hash, DigestOf(bytes).data(), sizeof hash);
+  return hash;
+}
+
+uint64_t HashOf(std::string_view key, const Version& version, std::string_view digest) {
+  return HashOf(fmt::format("{:016x}{:016x}{}{}", version.high, version.low, digest, key)) | 1;
+}
+
+}  // namespace
+
+// An owner of an older release passes the head's fields on, and yet logs nothing for their sake.
+bool Receipts::BeginLoad(bool sound) {
+  if (log_.draft().head.receipt_cells().empty()) return false;
+  wire::LogHead& head = log_.Amend().head;
+  const int earlier = head.history_size() - 2;
+  if (!sound || earlier < 0 || head.history(earlier).term() != head.receipts_kept_in())
+    head.clear_receipt_cells();
+  head.set_receipts_kept_in(log_.term());
+  loading_ = unsure_ = !head.receipt_cells().empty();
+  return true;
+}
+
+bool Receipts::Take(const ledger::Cell& cell) {
+  if (!cell.key.starts_with(keys::Receipts(log_.shard()))) return false;
+  const auto id = static_cast<uint32_t>(keys::LastNumberOf(cell.key));
+  const auto is_own = [&](const auto& each) { return std::ranges::count(each.second.cells, id) > 0; };
+  if (std::ranges::any_of(accounts_, is_own)) return true;  // It was written since the scan began.
+  wire::Receipts stored;
+  if (std::ranges::count(log_.draft().head.receipt_cells(), id) == 0 || !ParseChecked(cell, stored) ||
+      stored.keys_size() != stored.versions_size()) {
+    log_.DeleteWhenLanded(cell.key);
+    return true;
+  }
+  Account& account = AccountAt(stored.address());
+  if (wire::StampOf(stored.issued()) > account.holder.issued) {
+    account.holder.issued = wire::StampOf(stored.issued());
+    account.holder.run = stored.run();
+  }
+  account.holder.drives.insert(stored.drives().begin(), stored.drives().end());
+  account.cells.push_back(id);
+  account.written += stored.keys_size();
+  for (int i = 0; i < stored.keys_size(); ++i)
+    in_force_.insert({stored.keys(i), stored.versions(i), account.number});
+  return true;
+}
+
+void Receipts::EndLoad(bool sound) {
+  if (!std::exchange(loading_, false) && sound) return;
+  const int listed = log_.draft().head.receipt_cells_size();
+  if (!sound) {
+    for (const uint64_t address : Addresses()) End(address);
+    in_force_.clear();
+    unsure_ = listed > 0;
+  }
+  StrikeOffOtherCells();
+  if (log_.draft().head.receipt_cells_size() < listed)
+    spdlog::error("the ledger has lost receipts of shard {}, so an absent node may lose objects",
+                  log_.shard());
+  log_.WhenCounted(lifetime_.Guard([this] { unsure_ = false; }));
+}
+
+void Receipts::StrikeOffOtherCells() {
+  std::vector<uint32_t> cells;
+  for (const auto& [address, account] : accounts_)
+    std::ranges::copy(account.cells, std::back_inserter(cells));
+  if (std::ssize(cells) != log_.draft().head.receipt_cells_size())
+    log_.Amend().head.mutable_receipt_cells()->Assign(cells.begin(), cells.end());
+}
+
+bool Receipts::NeedTombstone(std::string_view key) const {
+  return unsure_ || (!in_force_.empty() && KeepTombstone(HashOf(key)));
+}
+
+bool Receipts::KeepTombstone(HashOfKey key) const {
+  const auto found = in_force_.lower_bound({key});
+  return found != in_force_.end() && found->key == key;
+}
+
+bool Receipts::Has(std::string_view key, const Version& version, std::string_view digest) const {
+  const Receipt wanted{HashOf(key), HashOf(key, version, digest)};
+  const auto found = in_force_.lower_bound(wanted);
+  return found != in_force_.end() && found->key == wanted.key && found->version == wanted.version;
+}
+
+Receipts::Account& Receipts::AccountAt(uint64_t address) {
+  Account& account = accounts_[address];
+  if (account.number == 0) account.number = ++last_account_;
+  return account;
+}
+
+void Receipts::Issue(const NodeInfo& holder, std::string_view key, const Version& version,
+                     std::string_view digest) {
+  Account& account = AccountAt(StableHash(holder.address()));
+  if (account.written + account.unwritten.size() + 2 > budget_()) return;
+  Add(account, HashOf(key.substr(0, NamespaceOf(key).size() + 1)), 0);
+  Add(account, HashOf(key), HashOf(key, version, digest));
+  if (holder.incarnation() != 0) account.holder.run = holder.incarnation();
+  account.holder.drives.insert(holder.heartbeat.drives().begin(), holder.heartbeat.drives().end());
+}
+
+void Receipts::NoteDrive(uint64_t address, uint64_t drive) {
+  const auto found = accounts_.find(address);
+  if (found != accounts_.end() && !found->second.unwritten.empty()) found->second.holder.drives.insert(drive);
+}
+
+void Receipts::Add(Account& account, HashOfKey key, uint64_t version) {
+  const Receipt receipt{key, version, account.number};
+  if (!in_force_.insert(receipt).second) return;
+  account.unwritten.push_back(receipt);
+  account.holder.issued = StampAt(log_.epoch(), services_.loop.Now());
+  account.holder.first_unwritten = std::min(account.holder.first_unwritten, services_.loop.Now());
+}
+
+// Memory that is away is seldom seen again, so holders without drives go first, and of each kind the oldest.
+void Receipts::MakeRoom(uint64_t address, size_t count) {
+  while (true) {
+    size_t written = count;
+    std::optional<std::tuple<bool, Stamp, uint64_t>> first;
+    for (const auto& [other, account] : accounts_) {
+      written += account.written;
+      const std::tuple rank(!account.holder.drives.empty(), account.holder.issued, other);
+      if (other != address && account.written > 0 && (!first || rank < *first)) first = rank;
+    }
+    if (!first || (written <= budget_() && log_.draft().head.receipt_cells_size() < kMaxCells)) return;
+    spdlog::warn("shard {} has no room for more receipts, so it gives up those of an absent node",
+                 log_.shard());
+    End(std::get<2>(*first));
+  }
+}
+
+void Receipts::WriteSome(uint64_t address, io::Callback counted) {
+  Account& account = accounts_.at(address);
+  const size_t count = std::min(account.unwritten.size(), kPerCell);
+  MakeRoom(address, count);
+  wire::LogHead& head = log_.Amend().head;
+  wire::Receipts stored;
+  stored.set_address(address);
+  stored.set_run(account.holder.run);
+  stored.mutable_drives()->Assign(account.holder.drives.begin(), account.holder.drives.end());
+  wire::SetStamp(stored.mutable_issued(), account.holder.issued);
+  for (const Receipt& receipt : std::span(account.unwritten).first(count)) {
+    stored.add_keys(receipt.key);
+    stored.add_versions(receipt.version);
+  }
+  account.unwritten.erase(account.unwritten.begin(),
+                          account.unwritten.begin() + static_cast<ptrdiff_t>(count));
+  if (account.unwritten.empty()) {
+    account.unwritten.shrink_to_fit();
+    account.holder.first_unwritten = kNever;
+  }
+  account.written += count;
+  if (head.receipt_cells_size() < kMaxCells) {
+    const auto id = static_cast<uint32_t>(services_.loop.Random());
+    services_.writer.Write(CheckedCell(keys::ReceiptCell(log_.shard(), id), stored));
+    account.cells.push_back(id);
+    head.add_receipt_cells(id);
+    head.set_receipts_kept_in(log_.term());
+  }
+  log_.WhenCounted(std::move(counted));
+}
+
+// They stay in force until no later owner can find them.
+void Receipts::End(uint64_t address) {
+  const Account ended = std::move(accounts_.extract(address).mapped());
+  const auto release = [this, number = ended.number] {
+    absl::erase_if(in_force_, [&](const Receipt& receipt) { return receipt.account == number; });
+  };
+  if (ended.cells.empty()) {
+    for (const Receipt& receipt : ended.unwritten) in_force_.erase(receipt);
+    return;
+  }
+  for (const uint32_t id : ended.cells) log_.DeleteWhenLanded(keys::ReceiptCell(log_.shard(), id));
+  StrikeOffOtherCells();
+  log_.WhenWitnessed(lifetime_.Guard(release));
+}
+
+std::vector<uint64_t> Receipts::Addresses() const {
+  if (loading_) return {};
+  const auto addresses = std::views::keys(accounts_);
+  return {addresses.begin(), addresses.end()};
+}
+
+std::optional<Stamp> Receipts::IssuedFor(uint64_t drive) const {
+  for (const auto& [address, account] : accounts_) {
+    if (account.holder.drives.contains(drive)) return account.holder.issued;
+  }
+  return std::nullopt;
+}
+
+}  // namespace rangewell::meta

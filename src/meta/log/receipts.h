@@ -1,0 +1,95 @@
+// Keeps changes of other keys from costing an absent holder its objects.
+//
+// A *receipt* names a version that was alive when its holder went away. While it lasts, every change of its
+// key logs a tombstone, and the latest of those is never trimmed. So whoever brings that version, however far
+// behind the base or the checkpoint, may keep it unless a tombstone ends it.
+//
+// That holds for any set of receipts, so losing some can cost objects, but never revives one.
+// journal/receipts.md has the argument.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <set>
+
+#include "meta/log/shard_log.h"
+
+namespace rangewell::meta {
+
+// The half of a key's hash that its receipts have. For a namespace, it is that of its clear's tombstone.
+using HashOfKey = uint64_t;
+
+class Receipts {
+ public:
+  // A node's address, and whatever was last there.
+  struct Holder {
+    Incarnation run = 0;
+    std::set<uint64_t> drives;
+    Stamp issued;  // Its latest receipt.
+    Time first_unwritten = kNever;
+  };
+
+  // `budget` says how many the ledger may have.
+  Receipts(Services& services, ShardLog& log, std::function<size_t()> budget)
+      : services_(services), log_(log), budget_(std::move(budget)) {}
+
+  // These three load them, with the tombstones. `sound` is false if the log may have lost entries.
+  // Says whether there are cells to be read.
+  bool BeginLoad(bool sound);
+  bool Take(const ledger::Cell& cell);  // False if it is no cell of receipts.
+  void EndLoad(bool sound);
+
+  bool any() const { return unsure_ || !in_force_.empty(); }
+  bool NeedTombstone(std::string_view key) const;
+  bool KeepTombstone(HashOfKey key) const;
+  bool Has(std::string_view key, const Version& version, std::string_view digest) const;
+
+  // The version is alive, and no change of its key is under way. The receipt is in force at once.
+  void Issue(const NodeInfo& holder, std::string_view key, const Version& version, std::string_view digest);
+  void NoteDrive(uint64_t address, uint64_t drive);  // It was last there.
+  // Writes one cell of the holder's receipts, and ends others' if they would not fit beside them.
+  void WriteSome(uint64_t address, io::Callback counted);
+  void End(uint64_t address);
+
+  // These go by the address's hash.
+  std::vector<uint64_t> Addresses() const;
+  const Holder& HolderAt(uint64_t address) const { return accounts_.at(address).holder; }
+  // When the latest receipt for that drive's node was issued, if it has any.
+  std::optional<Stamp> IssuedFor(uint64_t drive) const;
+
+  size_t size() const { return in_force_.size(); }
+
+ private:
+  struct Receipt {
+    HashOfKey key = 0;
+    uint64_t version = 0;  // A hash too. It is 0 for a namespace.
+    uint64_t account = 0;
+
+    auto operator<=>(const Receipt&) const = default;
+  };
+  struct Account {
+    uint64_t number = 0;
+    Holder holder;
+    std::vector<uint32_t> cells;
+    size_t written = 0;
+    std::vector<Receipt> unwritten;
+  };
+
+  Account& AccountAt(uint64_t address);
+  void Add(Account& account, HashOfKey key, uint64_t version);
+  void MakeRoom(uint64_t address, size_t count);
+  void StrikeOffOtherCells();
+
+  Services& services_;
+  ShardLog& log_;
+  const std::function<size_t()> budget_;
+  absl::btree_set<Receipt> in_force_;
+  std::map<uint64_t, Account> accounts_;
+  uint64_t last_account_ = 0;
+  bool loading_ = false;
+  bool unsure_ = false;  // A later owner may find receipts in the ledger that this one does not have.
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta
