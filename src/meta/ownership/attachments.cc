@@ -85,6 +85,7 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
 void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
   const Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
   wire::SetStamp(news.mutable_list_from(), base);
+  news.set_takes_receipts(tombstones_.receipts().any());
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
   attachment.synced = std::max(attachment.synced, base);
   if (!attachment.memory_synced) return;

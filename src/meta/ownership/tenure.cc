@@ -121,7 +121,9 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
     if (was_silent || services_.roster.AnyRunAt(node.address(), was_listed)) NoteKnown(node.id);
     return;
   }
-  if (!report.kept_by_order() && !views_.IsOnRoster(node, MemorySyncedOf(report)))
+  // One that is behind the base keeps only what has a receipt, on the roster or not.
+  const bool by_receipts = tombstones_.receipts().any() && MemorySyncedOf(report) < log_.counted().base();
+  if (!by_receipts && !report.kept_by_order() && !views_.IsOnRoster(node, MemorySyncedOf(report)))
     attachments_[node.id].state = Attachment::kToReset;
 }
 

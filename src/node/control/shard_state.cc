@@ -168,7 +168,8 @@ bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
   const bool was_away = std::exchange(listed_, true) && now >= lease_ends();
   const auto catch_up = [&](Stamp& synced, Stamp base) {
     const bool behind = was_away && !kept_by_order_ && synced < base;
-    synced = std::max(synced, base);
+    if (!behind || !news.takes_receipts())
+      synced = std::max(synced, base);  // Or it stays behind, until a lease.
     if (behind) emptied_in_ = epoch_;
     return behind;
   };
