@@ -57,7 +57,8 @@ void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string>
                           .servers = {},
                           .unproved = order,
                           .only = std::move(only),
-                          .leases_only = !operators_word};
+                          .leases_only = !operators_word,
+                          .shards = pool_.shape().shards};
   for (const Program& meta : pool_.metas()) {
     if (meta.process != nullptr) (meta.running() ? options.servers : options.dead).push_back(meta.address);
   }

@@ -58,19 +58,17 @@ wire::PoolMap LatestMap(const Survey& survey, const StoredMap& stored) {
   return latest;
 }
 
-// If nobody remembers the pool it begins at 0 again, so that any node which comes later and does will halt
-// it.
-wire::PoolMap NextMap(const Survey& survey, const wire::PoolMap& latest, const Proof& proof) {
+wire::PoolMap NextMap(const Survey& survey, const wire::PoolMap& latest, const Proof& proof, Guess guess) {
   const bool nodes_know_best = proof.shards != 0 && proof.generation.number() >= latest.generation().number();
   const uint32_t shards = nodes_know_best ? std::min(proof.shards, kMaxShards) : latest.shards_size();
   wire::Generation generation;
   generation.set_waits(true);
-  if (shards != 0)
-    generation.set_number(std::max(latest.generation().number(), proof.generation.number()) + 1);
+  generation.set_number(shards == 0 ? guess.generation
+                                    : std::max(latest.generation().number(), proof.generation.number()) + 1);
   for (const wire::ServerRoll& server : survey.servers)
     generation.set_number(std::max(generation.number(), server.next_generation()));
   generation.set_first_kept(std::max(latest.generation().first_kept(), proof.generation.first_kept()));
-  wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards != 0 ? shards : kDefaultShards, latest);
+  wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards != 0 ? shards : guess.shards, latest);
   next.set_has_had_disks(latest.has_had_disks());
   next.mutable_admissions()->set_parent(proof.generation.id());
   for (const Stamp floor : proof.floors) wire::SetStamp(next.mutable_admissions()->add_floors(), floor);
@@ -96,7 +94,9 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
       "The pool {:016x} is halted, since {}.\n{} meta servers and {} nodes have answered. {} of "
       "those nodes are proved to have missed no change.\n",
       survey.pool_id, decision.why_halted, survey.servers.size(), survey.nodes.size(), proof.proved.size());
-  if (proof.shards == 0) text += "None of them remembers the pool, so it will be empty.\n";
+  if (proof.shards == 0)
+    text += fmt::format("None of those nodes remembers the pool, so it will be empty, with {} shards.\n",
+                        decision.map.shards_size());
   if (proof.two_histories) text += "The nodes have followed two histories, so neither proves anything.\n";
   if (proof.members_missing > 0) {
     std::set<std::string> down;
@@ -116,7 +116,7 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
 
 }  // namespace
 
-Result<Decision> Decide(const Survey& survey, bool operators_word) {
+Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess) {
   if (survey.servers.empty())
     return Status(Code::kUnavailable, "no meta server of the pool answers: start them, or check --pool");
   const StoredMap stored = StoredMap::In(survey.page);
@@ -128,6 +128,7 @@ Result<Decision> Decide(const Survey& survey, bool operators_word) {
   if (stored.map && decision.why_halted.empty()) {
     decision.why_halted = stored.map->halted();
     if (decision.why_halted.empty()) {
+      decision.map = *stored.map;
       const wire::Generation& generation = stored.map->generation();
       decision.unproved = ListUnproved(survey, generation, [&](const wire::Stock& stock) {
         return stock.generation().id() == generation.id() && !stock.doubted();
@@ -139,7 +140,7 @@ Result<Decision> Decide(const Survey& survey, bool operators_word) {
   if (Status servers = CheckServers(survey); !servers.ok()) return servers;
   const wire::PoolMap latest = LatestMap(survey, stored);
   decision.proof = Prove(survey.nodes, latest.generation().number(), operators_word);
-  decision.map = NextMap(survey, latest, decision.proof);
+  decision.map = NextMap(survey, latest, decision.proof, guess);
   decision.unproved = ListUnproved(survey, decision.map.generation(), [&](const wire::Stock& stock) {
     return decision.proof.proved.contains(stock.name());
   });

@@ -15,7 +15,7 @@ struct Decision {
     wire::Stock stock;
   };
 
-  std::string why_halted;  // Empty if the ledger is sound. Only `unproved` is then filled in.
+  std::string why_halted;  // Empty if the ledger is sound. It then has no proof, and the map that is stored.
   // The next generation's first map. It lacks the generation's id, and the names of the stocks that it
   // admits.
   wire::PoolMap map;
@@ -23,8 +23,15 @@ struct Decision {
   std::vector<Unproved> unproved;  // Those that have replicas.
 };
 
+// What the next generation is given if nobody who answers remembers the pool.
+struct Guess {
+  uint32_t generation =
+      0;  // Best if it is above that of any node that comes later, or that will halt the pool.
+  uint32_t shards = 0;
+};
+
 // Fails if the pool cannot be recovered as it stands. `operators_word` is as for Prove.
-Result<Decision> Decide(const Survey& survey, bool operators_word);
+Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess);
 
 // What was found, in lines.
 std::string Explain(const Survey& survey, const Decision& decision);

@@ -45,14 +45,18 @@ bool Remembers(const LogState& log, const wire::Position& entry) {
          });
 }
 
-// Gives the shard's floor, if that is known. An operator cannot speak for a node that has lost its marks: its
-// earlier run may have served with others.
-std::optional<Stamp> CallRoll(const Rolls& rolls, int shard, bool operators_word, Proof& proof) {
+const wire::Mark& LatestMark(const Rolls& rolls, int shard) {
   const auto progress = [&](const wire::NodeRoll* roll) {
     const wire::Position& position = roll->shards(shard).mark().position();
     return std::pair(position.epoch(), position.index());
   };
-  const wire::Mark& latest = std::ranges::max(rolls, {}, progress)->shards(shard).mark();
+  return std::ranges::max(rolls, {}, progress)->shards(shard).mark();
+}
+
+// Gives the shard's floor, if that is known. An operator cannot speak for a node that has lost its marks: its
+// earlier run may have served with others.
+std::optional<Stamp> CallRoll(const Rolls& rolls, int shard, bool operators_word, Proof& proof) {
+  const wire::Mark& latest = LatestMark(rolls, shard);
   const LogState log = LogState::Of(latest);
   bool leased = false;
   for (const wire::NodeRoll* roll : rolls) {
@@ -118,7 +122,10 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
     if (HasMissedNothing(*roll, floors)) proof.proved.insert(roll->memory().name());
   }
   if (std::ranges::count(floors, std::optional<Stamp>()) > 0) return proof;
-  for (const std::optional<Stamp>& floor : floors) proof.floors.push_back(floor.value_or(Stamp()));
+  for (int shard = 0; std::cmp_less(shard, proof.shards); ++shard) {
+    const Stamp last_epoch = StampAt(LatestMark(rolls, shard).position().epoch(), kLongAgo);
+    proof.floors.push_back(std::max(floors[shard].value_or(Stamp()), last_epoch));
+  }
   return proof;
 }
 

@@ -20,7 +20,7 @@ struct Proof {
   bool two_histories = false;  // Changes may have been made on both sides, so nothing is proved.
   size_t members_missing = 0;  // The most, in any shard.
   bool needs_operators_word = false;
-  std::vector<Stamp> floors;  // If the roll is full for every shard.
+  std::vector<Stamp> floors;  // As in wire::Admissions, if the roll is full for every shard.
   std::set<uint64_t> proved;  // The names of those stocks.
 };
 

@@ -34,6 +34,7 @@ std::string ExplainOrder(RecoveryOptions::Unproved order, const std::vector<std:
 
 void Recovery::Plan(const std::function<void(Result<RecoveryPlan>)>& done) {
   servers_ = {options_.pool_id, options_.servers, options_.dead, options_.credentials};
+  guess_ = {static_cast<uint32_t>(std::max(loop_.UnixTime() / 1min, int64_t{1})), options_.shards};
   planned_.reset();
   ordered_.clear();
   auto surveyed = [this, done](const Result<Survey>& survey) {
@@ -47,7 +48,7 @@ void Recovery::Plan(const std::function<void(Result<RecoveryPlan>)>& done) {
 }
 
 Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
-  Result<Decision> decision = Decide(survey, !options_.leases_only);
+  Result<Decision> decision = Decide(survey, !options_.leases_only, guess_);
   if (!decision.ok()) return decision.status();
   RecoveryPlan plan{.text = Explain(survey, *decision),
                     .halted = !decision->why_halted.empty(),
@@ -67,7 +68,14 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
 
   plan.step = RecoveryPlan::kReady;
   for (const auto& [node, stock] : decision->unproved) {
-    if (options_.only.empty() || std::ranges::count(options_.only, node) > 0) ordered_.insert(stock.name());
+    if (!options_.only.empty() && std::ranges::count(options_.only, node) == 0) continue;
+    if (options_.unproved == RecoveryOptions::kKeep &&
+        std::cmp_not_equal(stock.shard_count(), decision->map.shards_size())) {
+      return Status(Code::kInvalid, fmt::format("the replicas of {} were put when the pool had {} shards, "
+                                                "and it has {}, so they cannot be kept",
+                                                node, stock.shard_count(), decision->map.shards_size()));
+    }
+    ordered_.insert(stock.name());
   }
   if (plan.halted && !survey.refusing.empty())
     plan.text +=
@@ -104,7 +112,7 @@ void Recovery::CarryOut(std::function<void(Status)> done) {
 
 // What has lost its proof since the plan, or was not in it, stays out.
 Status Recovery::PrepareGeneration(const Survey& survey) {
-  Result<Decision> decision = Decide(survey, planned_ && planned_->proof.needs_operators_word);
+  Result<Decision> decision = Decide(survey, planned_ && planned_->proof.needs_operators_word, guess_);
   if (!decision.ok()) return decision.status();
   if (decision->why_halted.empty() || decision->map.generation().number() != servers_.fence ||
       !survey.refusing.empty())

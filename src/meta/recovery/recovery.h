@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 
+#include "meta/ownership/founding.h"
 #include "meta/recovery/decision.h"
 
 namespace rangewell::meta {
@@ -24,6 +25,7 @@ struct RecoveryOptions {
   access::CredentialsPtr credentials = nullptr;
   // The operator cannot say that no other nodes have served, so only a running lease proves anything.
   bool leases_only = false;
+  uint32_t shards = kDefaultShards;  // If nobody remembers the pool.
 };
 
 struct RecoveryPlan {
@@ -64,6 +66,7 @@ class Recovery {
 
   // As the operator was shown them.
   Surveyor::Options servers_;
+  Guess guess_;
   std::optional<Decision> planned_;
   std::set<uint64_t> ordered_;  // The names of stocks.
 

@@ -11,7 +11,8 @@ namespace {
 
 bool IsAboveTheFloors(const kept::Control& control, const wire::Admissions& admissions) {
   const auto above = [](const kept::Shard& shard, const wire::StampId& floor) {
-    return !shard.from_disk() && wire::StampOf(shard.synced()) >= wire::StampOf(floor);
+    return !shard.from_disk() && wire::StampOf(shard.synced()) >= wire::StampOf(floor) &&
+           shard.synced().epoch() == floor.epoch();
   };
   return !control.doubted() && control.pool().generation().id() == admissions.parent() &&
          std::ranges::equal(control.shards(), admissions.floors(), above);

@@ -286,9 +286,12 @@ TEST_P(EmptyLedger, ARecoveryOnAStaleNodesWordEmptiesNoOtherNode) {
 TEST_P(EmptyLedger, AHolderThatComesAfterTheOthersHaveServedIsKeptWithThem) {
   Begin();
   RecoverWithoutTheHolder();
-  EXPECT_TRUE(Halted());
-  EXPECT_TRUE(first().Holds(version));
+  EXPECT_FALSE(Halted());
+  EXPECT_TRUE(StaysOutWith(first(), version));
   ExpectAnOrderIsNeeded();
+  RecoverAndKeep();
+  sim->RunFor(5s);
+  for (const char* key : {"k", "new"}) EXPECT_CODE(Read(key, 1), kOk);
 }
 
 // The server that has restarted knows no settings.

@@ -51,7 +51,8 @@ TEST_P(Story, AShardThatANodeHadToDropIsRebuilt) {
   sim->RunFor(15s);
 
   sim->Resume(sleeper);
-  RecoverAndDrop();
+  Until([&] { return sim->on_call().IsNeeded(); });
+  sim->on_call().Attend(/*patient=*/false);
   Until([&] { return Holders("k").size() == 1; });
   if (GetParam() % 2 == 0) RestartMetas();
   sim->RunFor(20s);

@@ -88,13 +88,13 @@ TEST_P(Story, WithoutTheLedgerChangesAndMissesFailFastAndThenResume) {
 
 TEST_P(Story, APutAfterAWipeWaitsForOldLeases) {
   Begin();
-  sim->on_call().Attend(/*patient=*/false);
   Put("k", /*replicas=*/1);
   Read("k", 1);
   CutFromMetas(*Holders("k")[0]);
   for (const Program& meta : sim->metas()) Cut(Client(1), meta);
   sim->ReplaceLedger({});
-  sim->RunFor(1s);
+  Recover();
+  sim->on_call().Attend(/*patient=*/false);
 
   EXPECT_TRUE(Put("k").yes);
   EXPECT_FALSE(Read("k", 1).ok());

@@ -40,6 +40,7 @@ class MovedLedger : public LostLedger {
     Begin();
     LedgerService& old = Move();
     StartOn(0, nullptr);
+    UntilRecovered();
     ASSERT_TRUE(Put("k").yes);
     StartOn(1, &old);
     sim->RunFor(15s);
@@ -106,6 +107,7 @@ TEST_P(MovedLedger, AServerThatGoesBackToTheOldFileCostsNothing) {
   Begin({.metas = 1});
   LedgerService& old = Move();
   StartOn(0, nullptr);
+  UntilRecovered();
   ASSERT_TRUE(Put("k").yes);
   sim->RunFor(2s);
   StopMetas();
@@ -121,6 +123,7 @@ TEST_P(MovedLedger, ANodeThatHasJustStartedDoesNotReviveTheOldFile) {
   Begin({.metas = 1});
   LedgerService& old = Move();
   StartOn(0, nullptr);
+  UntilRecovered();
   ASSERT_TRUE(Put("k").yes);
   sim->RunFor(2s);
   StopMetas();
@@ -148,6 +151,7 @@ TEST_P(MovedLedger, ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessT
   Begin({.metas = 1});
   LedgerService& old = Move();
   StartOn(0, nullptr);
+  UntilRecovered();
   ASSERT_TRUE(Put("k").yes);
   sim->RunFor(2s);
   StopMetas();
@@ -182,6 +186,7 @@ TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
   Begin({.metas = 1});
   LedgerService& old = Move();
   StartOn(0, nullptr);
+  UntilRecovered();
   ASSERT_TRUE(Put("k").yes);
   StopMetas();
   for (Program& node : sim->nodes()) sim->Pause(node);
@@ -238,6 +243,7 @@ TEST_P(MovedLedger, AClientFollowsAMoveThoughTheOldFilesMapHasGotFurther) {
   for (Program& node : sim->nodes()) sim->Kill(node);  // Or they would refuse the copy.
   StartOn(0, nullptr);
   for (Program& node : sim->nodes()) sim->Start(node);
+  UntilRecovered();
   sim->RunFor(15s);
   EXPECT_TRUE(sim->Await(sim->Put(1, "new", kSize, 5s)).yes);
 }
@@ -269,6 +275,7 @@ TEST_P(MovedLedger, ANodeThatSleptThroughTheMoveDoesNotReviveTheOldFile) {
   sim->Pause(sleeper);
   LedgerService& old = Move();
   StartOn(0, nullptr);
+  UntilRecovered();
   ASSERT_TRUE(Put("k").yes);
   StartOn(1, &old);
   sim->RunFor(3s);
@@ -292,6 +299,7 @@ TEST_P(MovedLedger, ANodeFollowsThoughItSleptThroughTwoMoves) {
     sim->ledger().tampered = true;
     Attend();
     StartOn(0, nullptr);
+    UntilRecovered();
     EXPECT_TRUE(Put(address).yes);
   }
   sim->Resume(sleeper);

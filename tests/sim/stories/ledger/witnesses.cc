@@ -323,6 +323,7 @@ TEST_P(Witnesses, SoDoesACopyOfARunningNodesDisk) {
   BeginWithAStoppedNode(3);
   // This is a copy. The node runs meanwhile, so none is absent, and the tombstones raise no floor.
   std::vector<Medium> disks = first().media;
+  const auto on_them = first().unjudged;
   sim->Start(first());
   sim->RunFor(2s);
   LedgerService::Contents before = sim->ledger().contents();
@@ -331,6 +332,7 @@ TEST_P(Witnesses, SoDoesACopyOfARunningNodesDisk) {
   GoBackTo(std::move(before));
   sim->Kill(first());
   first().media = std::move(disks);
+  first().unjudged = on_them;
   Return();
 }
 

@@ -398,6 +398,7 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPo
   for (int wipes = 0; wipes < 2; ++wipes) {
     BeginAgain();
     RestartMetas();  // So that nobody remembers the pool before.
+    UntilRecovered();
     EXPECT_TRUE(Put("k").yes);
   }
   sim->Resume(sleeper);
@@ -407,16 +408,17 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPo
 
 TEST_P(LedgerStory, ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects) {
   Begin();
-  sim->on_call().Attend(/*patient=*/false);
   Put("k", /*replicas=*/1);
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   for (int wipes = 0; wipes < 2; ++wipes) {
     sim->ReplaceLedger({});
     RestartMetas();
+    Recover();
     EXPECT_CODE(Read("absent", 0, 40s), kMiss);
   }
   sim->Resume(sleeper);
+  RecoverAndKeep();
   sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
 }
@@ -424,12 +426,12 @@ TEST_P(LedgerStory, ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects) {
 // The other nodes have restarted, so nobody who answers remembers the pool.
 TEST_P(LedgerStory, AnEmptyNodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThem) {
   Begin();
-  sim->on_call().Attend(/*patient=*/false);
   Program& sleeper = sim->nodes()[0];
   sim->Pause(sleeper);
   sim->ReplaceLedger({});
   RestartMetas();
   for (Program& node : sim->nodes() | std::views::drop(1)) Restart(node);
+  Recover();
   ASSERT_TRUE(Put("k").yes);
   if (GetParam() % 2 == 0) RestartMetas(15s);
   sim->Resume(sleeper);
