@@ -82,6 +82,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [review-of-changed-tests.md](review-of-changed-tests.md) | Whether each test that changed since 0.1.0 is as strict as before |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
 | [empty-ledgers.md](empty-ledgers.md) | A pool that nobody ordered destroys nothing |
+| [lost-ledger.md](lost-ledger.md) | Why a lost ledger halts the pool, in place of the repairs that the next two pages describe |
 | [stand-ins.md](stand-ins.md) | Going back to a ledger for which another pool stood in |
 | [doubt.md](doubt.md) | Holding replicas that no log can vouch for: the model's rules, and what the product has of them |
 | [recovery-model.md](recovery-model.md) | Halting and `recover` in the model, step by step, and seven holes that it found |
