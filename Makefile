@@ -124,13 +124,15 @@ test-seeds: configure ## Run the simulator on SEEDS seeds, and a quarter as many
 	build/bin/rangewell-sim --first 10000000 --seeds $$(($(SEEDS) / 4)) --jobs $(JOBS)
 
 MODEL_SEEDS ?= 5000
-test-model: ## Check the model of the metadata protocol on MODEL_SEEDS seeds of each kind (about a minute)
+test-model: ## Check the model of the metadata protocol on MODEL_SEEDS seeds of each kind (about two minutes)
 	@scripts/install-deps.sh build
 	@mkdir -p build-model
 	$(CXX) -std=c++20 -O2 tests/model/model.cpp -o build-model/metadata-model
 	echo 1 10000000 20000000 30000000 40000000 50000000 | tr ' ' '\n' | xargs -P $(JOBS) -I FIRST build-model/metadata-model check FIRST $(MODEL_SEEDS)
 	$(CXX) -std=c++20 -O2 tests/model/receipts.cpp -o build-model/receipts-model
 	build-model/receipts-model 100000
+	$(CXX) -std=c++20 -O2 tests/model/membership/*.cpp -o build-model/membership-model
+	build-model/membership-model one check 1 $(MODEL_SEEDS)
 
 test-planted: all ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
 	$(VENV_PYTHON) tests/planted/plant.py --jobs $(JOBS)

@@ -68,7 +68,7 @@ A halt fails the run unless the ledger has had a fault since the last `recover`,
 
 No violation in 150,000 runs, 25,000 from the start of each of the six kinds. 73,000 had a fault of the ledger, and 1,958 an excuse for an unseen rollback.
 `recover` wrote 60,876 generations by leases alone, 40,717 after a full roll call, and 31,762 with an order. It refused 156,855 times, crashed 62,464 times, and gave 22,387 later orders.
-The mends were found on these seeds too, so they are not fresh ones.
+The mends were found on these seeds too. Another 150,000, from 1,000,000 above each start, then passed at their first run.
 
 ## Is each rule needed?
 

@@ -1,0 +1,248 @@
+# One view for the pool
+
+This is a design to build from. It has run only in the model, `tests/model/membership`. What the model lacks is marked **(not modelled)**.
+
+```sh
+make test-model
+build-model/membership-model costs                      # the counts below
+build-model/membership-model one trace 13 StayNumbers   # one counterexample, told
+```
+
+## The problem
+
+Views, leases, marks and votes are kept for each shard. One node's death writes 256 heads twice, and sends each node 256 marks twice. With 600 nodes that storm failed 26 to 42% of reads.
+Patches that only slowed the views broke a promise: reads must outlast the ledger and a server that die just after a change.
+
+Two forms were modelled, with several shards that move between servers, entries batched to one a second, lost messages, and servers that fall behind on the deltas:
+
+- **By server.** Each server has a log of views for its own shards. A shard that moves inherits the views and the roster that it leaves.
+- **One view.** The pool has one log of views. Any server may grant a node its one lease.
+
+**We chose one view.** It is cheaper, it has fewer rules, and a shard's move does not touch any lease. The other form can still stop reads when a shard moves.
+
+## Costs
+
+N is nodes, M meta servers, and S shards. A dead server has S/M shards, which go to r = min(M − 1, S/M) others. Messages are those between nodes and servers, beyond the idle ones.
+An *item* is what a message says about one shard. The formulas fit the model's counts at (N, M, S) = (16, 4, 16), (32, 4, 16), (16, 8, 16) and (16, 4, 64). Today's column was read from the code.
+
+| | Today | By server | One view | One view, at 600, 16 and 256 |
+| --- | --- | --- | --- | --- |
+| Idle, each second | 2NM messages, which visit every shard | 2NM | 2NM, which visit none | 19,200 |
+| A node dies: the ledger's writes | 2S | 2M | **2** | 2, where today has 512 |
+| Its messages | 2NS marks, each with all live views | 18M | 18M | 288, where today has 307,200 marks |
+| A quarter die in one second | Several times that | As for one | As for one | |
+| A node returns: writes | 2S | 2M | 2 | 2 |
+| Its messages | 2NS marks | 19M, with 3S items | 19M, with 3S items | 304 |
+| A server dies: writes | The map, and about 3 for each shard that it owned and 2 for each that it stood by | The map, 2(M − 1), and 2S/M | The map, 2, and S/M | 19 |
+| Its messages | N marks for each of those writes, and polls | 422 at the first size, with polls | 2Nr + 18(M − 1) + 6S/M: 174 at the first size, with no poll | 18,366 |
+| Its items | 3NS/M, and the marks | 3NS/M + 12S/M | 3NS/M + 6S/M | 28,896 |
+| No ledger, each second | 3NM, with S numbers in each vote | 3N, with M + S numbers | **3N**, with one number | 1,800 |
+
+All three also renew 4M times a second. The model has no standbys, which add up to two writes for each shard that gets a new one, and six messages for each write.
+A takeover's items are the attach, the inventory and the sync. Only the inventories' digests can make those cheaper. A change that passes an absent node may add one entry, to raise the floor.
+
+## The design
+
+### Words
+
+| Word | Is |
+| --- | --- |
+| View log | One log for the pool. Its entries are numbered from 1 in each generation |
+| View | A set of *members*, which are nodes' runs, and a set of servers' runs. It has the number of the entry that made it. It is *live* until it is retired |
+| Stay | The unbroken time for which a run is in some live view. It has the number of the entry at which it began |
+| Keeper | The server that writes the view log: the first in the map that is not cut off |
+| Latest, settled, counted | For one server: the last entry that it has read; the last that every server in the map has read; and the last settled one that nodes have witnessed |
+| Current | A node's shard, once its owner has synced it in the node's present stay |
+
+**The invariant:** no change passes by a member of a live view. So a node whose shard is current, and whose lease runs, has missed nothing, whoever granted that lease and whoever owns the shard now.
+
+### State
+
+| Where | Has |
+| --- | --- |
+| The view log | The live views. For each run on the roster: its `stay`, or `absent_since`; and `on_roster_since`. One `floor`, which is an entry's number. The history of keepers' terms |
+| A shard's head | Its history, tombstones, base, checkpoint and drives, as now. Its `standby`. And `passed`, an entry's number. **No views, absences or floor** |
+| A server's renewal | `has`: its latest entry. `silent`: the latest view's members that it does not hear. `heard`: other nodes that it hears. `leased`: nodes outside that view to which it has given a lease that may still run. `given_up`: stays. `wants_floor` |
+| A server's memory | Its three entries. For each node, when the last lease that it gave ends. `current_at`: when it sent the last read that left it with the ledger's last entry. Its doubts |
+| A node, once | The lease's end. `stay`, `given_up`, `leased_under`. The pool's mark |
+| A node, for each shard | `current`. Its owner, epoch, term and `synced`, as now. The position of the last entry that it witnessed |
+
+Every list in a renewal is as long as the fault, and empty in a sound pool. They replace the gossip's digest and its full lists.
+
+### Messages
+
+| Message | Has |
+| --- | --- |
+| A node's heartbeat | Its clock, the pool's mark, `given_up`, `asks_poll`, and the shards of this server that are not current. Reports only on shards with news |
+| The answer | The mark of the settled entry, if the node lacks it. A grant: `stay`, `on_roster_since`, the counted entry's number, and the node's clock. The server's clock. News only for shards that have some |
+| The pool's mark | A position, with its history; the floor; and the count and the sum of the runs in live views, with whether this node is one. **No node is ever sent a list of members** |
+| Attach, inventory | As now, but the report's mark is only a position |
+| Sync | The inventory's end: the stay that it is for, after the drops |
+| Poll, vote, renewal | A number; the number of the voter's mark; and a grant |
+
+### Rules
+
+Each has its name in the model, and the seed that fails without it. The harm is a removed object that is read, unless the row says otherwise.
+
+**A node**
+
+| Rule | Name, seed |
+| --- | --- |
+| It serves a shard only while its lease runs and that shard is current | `SyncBeforeServing` 13 |
+| A grant of a later stay makes every shard not current. It ignores a grant of an earlier stay, and a sync that is not for its stay | `StayNumbers` 13 |
+| But the shards stay current if its old lease is still running when that grant comes. That happens only after `recover` | `CarryOnlyIfLeased` 15. Without `CarryIfLeased` reads pause in 85 of about 190 recoveries, and not in 4 |
+| If its last stay is below the grant's `on_roster_since`, it first drops everything. One that has had no stay does too, unless it started from a disk or an operator has kept it. No owner resets a stranger any more | `StrangersDropAll` 5 |
+| It takes no put or copy for a shard that it could not serve | `PutsNeedLease` 20 |
+| It drops a shard whose `synced` is not above the base, unless the shard is current | `NodeJudgesBase` 566: a loss |
+| To resign, it ends its lease, takes no more grants of that stay, and says `given_up` in each heartbeat until it has another | `RefuseGivenUpStay` 266 |
+| After 2 s without a grant it asks the first server that answers it for a poll. It asks all once its lease is 2 s short of a poll's | `AskAllWhenShort` 225: reads stop |
+
+`synced` moves only with an answer from the shard's owner that has a grant, while the shard is attached and current. A broken stream or a takeover leaves `current` as it is.
+
+**Any server**
+
+| Rule | Name, seed |
+| --- | --- |
+| It grants only while confirmed, only if its latest view names it, and only to that view's members | `GrantIfConfirmed` 24, `GrantIfNamed` 1735 |
+| It grants only for a stay that began at or before its counted entry | `GrantIfCounted` 4899: reads stop |
+| It gives nodes the mark of its settled entry, and of no later one. So any server that survives can poll | `MarkIfSettled` 1035: reads stop |
+| It sends a newly settled mark to three nodes at once. The entry counts when three have it, or all that it hears. One is a member of the view that counted before, if any is heard | `WitnessViews` 1040. `MemberWitnesses` has none here, but has in [the other model](recovery-model.md) |
+| When it joins the map, it reads the view log to its end before it grants or owns anything | `JoinLoadsViews` 390 |
+| It neither grants, gives marks, keeps the log nor changes anything for 4 s after it starts or wakes | `Gather` 10535 |
+| A mark that it lacks is a *doubt*. It halts only if a read that began afterwards lacks it too. Until then it acts as in those 4 s | `HaltAfterRead` 1: a sound pool halts. `DoubtStopsGrants` has none in 10,000 |
+| It halts if the ledger lacks its own latest entry | `ServersRemember` 1060 |
+
+A server that can renew but cannot read the deltas holds up every join and every retirement. So after 2 s of that it must stop renewing **(not modelled)**.
+
+**A poll**
+
+| Rule | Name, seed |
+| --- | --- |
+| Any server polls its latest view, if that names it and a node asks. It gives the poll up when it reads a later entry | `PollIfNamed` 465 |
+| A vote counts if the voter was one of the view's first members, and its mark is **not later** than the server's latest entry. An older mark counts | `LaterVotesDoNot` 2. `OlderVotesCount` 39: reads stop |
+| It needs over three quarters, as now. The members that asked get 7 s from their heartbeats before the poll | `PollQuorum` 60 |
+| No such lease runs past `current_at` and the outage limit. The server applies that limit, and not the node | `OutageLimit` 28 |
+
+So reads outlast the ledger and **all servers but one**, at any step of a change. Nothing has to reach the nodes quickly, which is what the patches lacked.
+
+**The keeper** writes at most one entry a second, with all that has happened. Each is guarded by its membership and the log's position (`GuardedViews` 1). It has no state but timers, which a new keeper starts again.
+
+1. **Retire** each older view that has run out. Those of its members that are in no other live view become absent.
+2. **Release** each run whose `given_up` is its present stay. It leaves every view at once, becomes absent, and still counts in those views' sizes. It may join again only in a later entry.
+3. **Propose** a view, if the nodes that any server hears, or the servers in the map, differ from the latest view's. A run that is in no live view begins a stay. One that was not on the roster gets `on_roster_since`, unless the roster has the nameless.
+4. **Raise the floor** to the latest `absent_since`, if any server `wants_floor`.
+
+A view's *leavers* are its members that are in no later live view. It has run out when:
+
+| Rule | Name, seed |
+| --- | --- |
+| Each of its servers that is in the map `has` the next view, and has no leaver in `leased` | `AwaitEveryServer` 58, `AwaitServersLeases` 17 |
+| If those are all its servers, that is enough. This is the usual case, and takes 11 s from a dead node's last heartbeat | `CloseByServers` 84: removes hang |
+| Otherwise 11 s have also passed since the keeper saw the last of the others leave the map, | `AwaitExpelledLeases` 5961 |
+| and 7.7 s since the view was *closed*: | `WaitOutRenewal` 2171 |
+| a quarter of its first members have a mark of the next view or later; or each of those servers has stopped or runs again at its address; or the outage limit has passed | `CloseView`, `CloseQuorum` 419 |
+
+A view with no servers runs out after 11 s, and one with no members at once. The keeper logs its progress towards the outage limit once a minute, as owners do now **(not modelled)**.
+
+**An owner** goes by the union of its latest and its counted entry (`OwnersUseCounted` 2).
+
+| Rule | Name, seed |
+| --- | --- |
+| A change waits for every member that may hold the key, whether or not this owner hears it | `AwaitMembers` 2 |
+| It passes an absent node only when that one's `absent_since` is at or below the counted floor. It sets `wants_floor` as soon as it begins to wait, so that the floor rises in the entry that retires the view | `FloorBeforePassing` 240 |
+| It logs a tombstone for an absent node, unless that one's `absent_since` is at or below the head's `passed`. Three nodes witness the entry. **No other node gets its mark** | `Tombstones` 13, `WitnessTombstones` 10 |
+| It syncs a node only with a grant, by the draft's tombstones, and again in each new stay | `SyncByDraft` 28 |
+| A trim raises `passed` only as far as the base is above each absent node's last sync. For a node that it never synced, it takes the time of its takeover | `PassedByBase` 183 |
+| `forget` is one entry of the keeper's, which also raises the floor to that node's `absent_since` | `ForgetRaisesFloor` 40 |
+
+An owner may skip the wait for its tombstones only for a node whose shard is current, with nothing prepared. That replaces the test by the floor **(not modelled)**.
+
+**`recover`** keeps [its steps](recovery-model.md), and judges by the pool's mark. A new generation's view log begins with one view of the nameless (`NamelessView` 952).
+
+| Rule | Name, seed |
+| --- | --- |
+| A node is proved only if each shard in which it has replicas is current, | `ProofNeedsSync` 20 |
+| and its lease is running, or else the roll is full and its `leased_under` is at or above the newest mark's floor | `AboveFloor` 2 |
+| A roll is full if every member of that mark's live views answers, under the same conditions and confirmation as now | `EveryMember` 30 |
+
+The map then keeps one floor for latecomers, and not one for each shard. Two histories may still show in any shard's marks, so the roll call still collects those **(not modelled)**.
+
+### What it costs
+
+- A remove of a dead node's key takes about a second more, and a new node's first lease about a second more, since an entry must settle and count **(estimate)**.
+- A node that is stuck with one server must leave the pool's view, and so all its shards. Today it loses only that server's. A server would list it in its renewal, and the keeper leave it out until it gets through a trial **(not modelled)**.
+- If over three quarters of the nodes die with **any** one server, changes to their keys wait in every shard. Today that holds only for shards which that server owned or stood by.
+- The keeper's death holds up joins and retirements for 2 s, and restarts their timers. It stops no lease.
+
+## Stored formats (not modelled)
+
+| Stored | Change |
+| --- | --- |
+| `rangewell/watched/views` | New. The view log's generation, position, history, and the number of its snapshot. Each renewal reads it already |
+| `rangewell/views/delta/NUMBER` | New, and written in one transaction with that. Runs that join, with their names; runs that leave, are released or forgotten; the servers, if changed; the views that are retired; the floor. Each cell has a checksum, and a damaged one halts the pool |
+| `rangewell/views/snapshot/NUMBER` | New. The whole state, in parts, after every 256 entries. The sweeper deletes what is older. A server that finds a delta gone reads the snapshot |
+| `LogHead` | Gains `standby`, `passed` and `converted_in`. `views`, `absences`, `floor` and `unnamed_from` are no longer changed |
+| `kept::Control` | Gains the pool's mark, `stay`, `given_up` and `leased_under`. A label needs only the mark |
+| `kept::Shard` | Gains `current`, which a label never has. Its mark shrinks to a position |
+
+Labels, checkpoints, named drives and tombstones do not change. `on_roster_since` drops nothing of a run that starts from a disk: each owner judges it by its label as now.
+
+**The migration** needs no `recover` and no new generation. All servers and nodes stop, and start again with the new release. The control stream's version keeps old ones out.
+
+1. A keeper that finds heads but no view log reads every head. Entry 1 has one view with no servers, whose members are those of all the heads' views. Every run in any absence is absent, and so are the nameless if any head has them. `on_roster_since` is 0 for all.
+2. An owner's first entry sets `converted_in` to its epoch, and leaves the old views and absences as they are. Its `standby` is none, so this takeover is cold.
+3. A node's old state reads as no stay, and no shard current.
+4. The shards' old rosters may differ, as after half a `forget`. So a node whose `synced` is from before `converted_in` is also judged by that head's old roster, as today. The old lists go when the base passes that epoch.
+
+## An order of steps
+
+Each is safe by itself, since until the fourth the old rules still hold, and the new ones can only make a node or a change wait.
+
+| Step | What | Shows |
+| --- | --- | --- |
+| 1 | The view log, its keeper, and the renewals' lists. Nothing depends on it | In the simulator, that its members come to equal each shard's |
+| 2 | `LogHead.standby`, written beside the view's. Warm takeovers go by it | |
+| 3 | Stays, the one lease, the pool's mark, doubts and the new polls. A node needs both its leases, and a change waits for both kinds of member | Every story and seed passes with both |
+| 4 | Delete the shards' views, leases, polls, absences and floors. `recover` goes by the pool's mark. Add the migration | The counts above |
+| 5 | A node sends a heartbeat each second to two servers, and to the rest only every few seconds or with news. No safety rule depends on which server answers, but the limits of silence must follow **(not modelled)** | Idle messages near 4N |
+
+Steps 3 and 4 can land together, if no release comes between them. Four people can work at once, after the first has written the messages and the header of `view_log`:
+
+| Who | Files | In the model |
+| --- | --- | --- |
+| The log | New in `meta/views/`: `view_log`, with the state and its deltas and no I/O; `view_reader`; `keeper`. The renewal in `ownership/membership` and `gossip`. `log/ledger_keys` and the sweeper | `keeper.cpp`, `server.cpp` |
+| Leases | New in `meta/views/`: `grants`, with settling, counting and doubts. `ownership/polls`, and the heartbeat in `meta/server`. All of `node/control`, and `kept.proto` | `leases.cpp`, `polls.cpp`, `node.cpp` |
+| Owners | `ownership/tenure`, `attachments` and `standby_choice`; `log/log_state` and `tombstones`; what `index/` asks of the views. It deletes `views`, `absences` and `announcer`'s views | `owner.cpp` |
+| Recovery and tests | `recover`, the migration and its fixtures, `forget`, `status`, the simulator's checker and its count of messages | `recovery.cpp`, `drills.cpp` |
+
+With three, the first also takes the last row.
+
+## Runs
+
+One view had no violation in 80,000 new seeds, from 1,000,000. They had 1.3 million removes, 25,242 drills that kill the ledger and a server in the middle of a change, 11,518 rollbacks and 14,549 drills of `recover`.
+The checker excuses no wrong answer. Leases lapsed for a moment during `recover` in 123 of those drills, where a poll's lease is 6 s and the new log needs several ticks.
+
+## What failed
+
+Seeds marked † are from an earlier state of the model.
+
+| Form | Variant | What happened | Seed |
+| --- | --- | --- | --- |
+| One view | Servers order a stranger to drop everything, and the keeper admits it once it says that it is empty | A late heartbeat said "empty" of a node that had been given objects since. `on_roster_since` replaced the order, the flag and a third rule | 19005 † |
+| One view | A node takes a put from the owner that it obeys, with a lease or not | The put arrived after the node had been forgotten and emptied, and the object removed | 8500 † |
+| One view | A new owner first reads the view log to its end | Needless. A server in the map has read every settled entry, and one that joins reads them all | None in 3,000 † |
+| By server | The outage limit counts from the last read of the view log | A dead server's last view stays its latest for ever, so it polled for a shard long gone | `LimitByShard` 2007 |
+| By server | One vote for a server's view | Nodes that had moved one shard still voted for it | `VotesByShard` 125 |
+| By server | A shard does not inherit views | Reads stopped | `InheritViews` 2506 |
+| By server | **With every rule** | Reads stop in 4 of 20,000 runs. In three the ledger dies during a handover, when the old view has dropped the shard and no survivor has the new one. In the fourth it dies during a takeover, which was not traced | 4620 |
+
+The last could probably be mended by polling older views too. That was not built: this form already keeps a lease, an epoch and a tally for each shard, and inherited views in each head, which is most of what was to go.
+Its `recover` proves only by leases, and it has no `forget`. `InheritAbsent`, `LaterOwnersOnly` and `ViewsFollowMap` had no counterexample in 4,000 seeds.
+
+Three ideas were dropped on paper. Two named pollers, as now, would let two deaths in an outage stop all reads. A lapse of the lease, in place of stay numbers, would keep a node that was paused in an outage from serving until the ledger is back.
+And a floor in each shard would go stale once its three witnesses had left, unless every node got each shard's mark again.
+
+## What the model cannot express
+
+Warm takeovers, misses, prepared puts, relays, clears and disks, which [the other model](metadata-model.md) has under the old views. The two have not been run together.
+`recover` takes one instant. The ledger is rolled back only in one drill, with its witnesses in touch. The deltas' cells are not there: a server has the whole state, or fails to read it. Nor are clock drift, or any figure for time or bytes.

@@ -1,0 +1,64 @@
+// Faults that need closer timing than chance gives. In each, a node is cut off and one of its objects is
+// removed.
+#include "world.hpp"
+
+namespace {
+
+Set FirstOf(Set objects) { return objects & -objects; }
+
+}  // namespace
+
+void World::Connect(int slot, int seat, bool connected) {
+  links[slot][seat].up_cut_until = links[slot][seat].down_cut_until = connected ? 0 : kNever;
+}
+
+// The node then reaches only a server that has just joined, or come back, and that reads no more views.
+void World::ServerIsBehind(int seat) {
+  const int slot = 1 + Below(slots - 1), back = now + 6 + Below(2) * 25;
+  Below(2) ? KillServer(slot, back) : void(servers[slot].paused_until = back);
+  for (int each = 0; each < seats; ++each) Connect(slot, each, false);
+  Ticks(Below(5)), Cut(seat, kNever);
+  lag_until[slot] = back + 40;
+  RemovesEnd(FirstOf(nodes[seat].objects), back - now);
+  Ticks(std::max(0, back + Below(3) + Below(2) * 14 - now)), Connect(slot, seat, true);
+  if (Below(2)) ledger_cut_until[slot] = now + 6 + Below(30);
+  for (int each = 0, with_others = Below(3) == 0; each < seats && with_others; ++each)
+    Connect(slot, each, true);
+  RemovesEnd(FirstOf(nodes[seat].objects), 40);
+}
+
+// The node reaches only a server that then loses the ledger.
+void World::ServerIsApart(int seat) {
+  const int slot = Below(slots);
+  Cut(seat, kNever), Connect(slot, seat, true), Ticks(Below(3));
+  ledger_cut_until[slot] = kNever;
+  RemovesEnd(FirstOf(nodes[seat].objects), 40);
+}
+
+// An operator may forget the node, and a put may be on its way to it. Then the ledger may be lost.
+void World::NodeIsPassedBy(int seat) {
+  Cut(seat, kNever);
+  const Set before = objects_put;
+  for (Server& server : servers) Step(server, [&] { Put(server, Below(shards)); });
+  Ticks(25);
+  if (Below(2))
+    for (Server& server : servers) Step(server, [&] { Forget(server, nodes[seat].id); });
+  Ticks(3), RemovesEnd(FirstOf(nodes[seat].objects) | (objects_put & ~before), 20);
+  if (Below(2)) return Connect(Below(slots), seat, true), Ticks(10);
+  ledger.halted = ghost_ledger_fault = true;
+  for (int each = 0; each < seats; ++each) Cut(each, each == seat || Below(4) ? 0 : kNever);
+  if (Below(2))
+    for (int each = 0; each < seats; ++each) Cut(each, each == seat ? 0 : kNever);
+  for (int slot = 0; slot < slots; ++slot) KillServer(slot, now);
+  Ticks(kLease), Recover(true), Ticks(15);
+}
+
+void World::RunStory() {
+  share = Below(2) ? 4 : 2, witnesses = 1 + Below(3);
+  Ticks(12);
+  for (int i = 0; i < 4 * shards; ++i) Work();
+  Ticks(2);
+  const int seat = Below(seats), story = Below(3);
+  story == 0 ? ServerIsBehind(seat) : story == 1 ? ServerIsApart(seat) : NodeIsPassedBy(seat);
+  Heal();
+}
