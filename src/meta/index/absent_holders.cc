@@ -24,7 +24,7 @@ class Returns {
     for (const NodeList::Drive& drive : catalog.tenure().checkpoints().drives().Named())
       ++drives_[drive.id].names;
     for (const NodeInfo& node : catalog.services().roster.nodes()) {
-      if (node.stopped_run != 0) runs_.insert(node.stopped_run);
+      if (node.farewell == NodeInfo::kGoodbye) runs_.insert(node.incarnation());
       const Attachment& attachment = catalog.tenure().attachments()[node.id];
       if (!catalog.attached(node.id) || !attachment.leased) continue;
       runs_.insert(node.incarnation());
