@@ -153,10 +153,15 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   tombstone.set_key_low(hash.second);
   wire::SetStamp(tombstone.mutable_stamp(), stamp);
   tombstone.set_of_put(of_put);
+  Added(tombstone);
+  log_.WhenWitnessed(std::move(counted));
+}
+
+void Tombstones::Added(const wire::Tombstone& tombstone) {
+  LogState& log = log_.Amend();
   Note(tombstone, log.head.next_batch());
   ++services_.stats.tombstones;
-  if (latest.size() >= kPerBatch) MoveOutOfHead(log);
-  log_.WhenWitnessed(std::move(counted));
+  if (log.head.tombstones_size() >= kPerBatch) MoveOutOfHead(log);
 }
 
 void Tombstones::MoveOutOfHead(LogState& log) {
@@ -178,13 +183,13 @@ Stamp Tombstones::BaseToFit(Stamp limit) const {
   return base;
 }
 
-void Tombstones::CarryForward(KeyHash key, const Latest& latest, Stamp logged) {
+void Tombstones::CarryForward(KeyHash key, const Latest& latest) {
   wire::Tombstone& tombstone = *log_.Amend().head.add_tombstones();
   tombstone.set_key_high(key.first);
   tombstone.set_key_low(key.second);
   wire::SetStamp(tombstone.mutable_stamp(), latest.stamp);
   tombstone.set_of_put(latest.of_put);
-  Added(tombstone, logged);
+  Added(tombstone);
 }
 
 void Tombstones::DropUpToBase() {
@@ -196,7 +201,7 @@ void Tombstones::DropUpToBase() {
       if (found == by_key_.end() || found->second.batch != oldest.number) continue;
       const Latest latest = found->second;
       by_key_.erase(found);
-      if (receipts_.KeepTombstone(key.first)) CarryForward(key, latest, oldest.logged);
+      if (receipts_.KeepTombstone(key.first)) CarryForward(key, latest);
     }
     wire::LogHead& head = log_.Amend().head;
     head.set_first_batch(oldest.number + 1);

@@ -62,8 +62,8 @@ class Tombstones {
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
   void Loaded(const wire::LogHead& head, std::deque<Batch> found);
-  void Added(const wire::Tombstone& tombstone, Stamp logged);
-  void CarryForward(KeyHash key, const Latest& latest, Stamp logged);
+  void Added(const wire::Tombstone& tombstone);
+  void CarryForward(KeyHash key, const Latest& latest);
   void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;
   size_t MostReceipts() const;
