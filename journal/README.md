@@ -35,6 +35,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | --- | --- |
 | [ledger.md](ledger.md) | etcd and SQLite behind two calls |
 | [ledger-identity.md](ledger-identity.md) | Telling a ledger from its copy, and from its restored self |
+| [founding-and-recovering.md](founding-and-recovering.md) | Where a pool keeps its id, a SQLite file that is never mended, and the chart that founds once |
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
 | [new-runs.md](new-runs.md) | A new run does not prove that the old one is dead |

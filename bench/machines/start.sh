@@ -19,7 +19,7 @@ etcd)
     --heartbeat-interval 50 --election-timeout 500 --pre-vote --logger zap "$@"
   ;;
 init)
-  exec rangewell init --ledger "etcd:$(each '&:2379')" "$@"
+  exec rangewell init --just-created --ledger "etcd:$(each '&:2379')" "$@"
   ;;
 meta)
   exec rangewell meta --listen "$address:7400" --http "$address:7401" --ledger "etcd:$(each '&:2379')" "$@"

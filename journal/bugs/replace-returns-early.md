@@ -6,13 +6,15 @@
 
 **Cause.** The command only writes to the ledger. Nodes serve on under the old pool's leases.
 
-**Still open.** No fix was tried. A wait of 11 s would not cover nodes whose server is cut off from the ledger.
+**Fix.** It waits 13 s: 2 s for which a server may go on granting leases, and 11 s for those to end. It also refuses a ledger with no pool, and keeps the number of shards, which ends the first two leads below.
 
-**Test.** `test_no_old_object_is_read_once_init_has_replaced_the_pool` is expected to fail.
+**Still open.** Servers that are all cut off from the ledger, while the command is not, go on renewing leases by polls. They stop when one reaches it.
+
+**Test.** `test_no_old_object_is_read_once_init_has_replaced_the_pool`, which was expected to fail.
 
 ## Three leads that break no document
 
-All three still happen, and have no test.
+The last still happens, and has no test.
 
 | Lead | What the documents say |
 | --- | --- |

@@ -108,6 +108,10 @@ struct InitOptions {
   // Empties the ledger's pool. There is no figure to give. It is off because every object is forgotten. See
   // journal/bugs/replace-returns-early.md.
   bool replace = false;
+  // Lets a pool with a given id take puts at once, and not after 15 s. It is off because that id's ledger may
+  // have been wiped, while its leases still run. Turn it on in a launcher that has just made the id up. See
+  // journal/bugs/init-skips-the-wait.md.
+  bool just_created = false;
   std::string secret_file;
   double timeout = 30;
   io::TlsFiles tls = {};
@@ -125,6 +129,9 @@ struct RecoverCommand {
   // back, and the other destroys objects. See journal/lost-ledger.md.
   bool keep_unproved = false;
   bool drop_unproved = false;
+  // Proves less, so more needs an order. There is no figure. Turn it on if other nodes than those that answer
+  // may have served the pool.
+  bool leases_only = false;
   std::vector<std::string> only;
   std::vector<std::string> dead;
   bool yes = false;

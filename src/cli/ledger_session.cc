@@ -47,8 +47,10 @@ Result<uint64_t> LedgerSession::Found(meta::Founding founding, const KeepTrying&
   if (!founding.replace) {
     if (Status created = ledger::Create(address_); !created.ok()) return created;
     // A write that gets no answer may land, and the next attempt must know that pool for its own.
-    if (std::random_device random; founding.pool_id == 0)
+    if (std::random_device random; founding.pool_id == 0) {
       founding.pool_id = std::uniform_int_distribution<uint64_t>(1)(random);
+      founding.id_is_new = true;
+    }
   }
   const auto found = [&](const auto& done) { meta::FoundPool(loop(), *ledger_, founding, done); };
   return Persist<uint64_t>([&] { return Await<Result<uint64_t>>(found); }, keep_trying);

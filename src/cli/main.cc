@@ -368,7 +368,9 @@ class CommandLine {
     init->add_flag("--replace", init_.replace,
                    "Empty the pool that is there. It keeps its id and its settings")
         ->transform(kSwitch);
-    init->add_flag("--just-created")->group("");  // Launchers give it, and every new pool serves at once.
+    init->add_flag("--just-created", init_.just_created,
+                   "No pool has ever had the id that is given, so puts need not wait for old leases")
+        ->transform(kSwitch);
 
     CLI::App* recover =
         Add(group, "recover", "Bring back a pool that has halted, or let in what stays out of it",
@@ -392,6 +394,10 @@ class CommandLine {
           ->type_name("HOST:PORT")
           ->default_str("");
     }
+    recover
+        ->add_flag("--leases-only", recover_.leases_only,
+                   "Other nodes than those that answer may have served, so a roll call proves nothing")
+        ->transform(kSwitch);
     recover->add_flag("--yes", recover_.yes, "Do not ask for confirmation")->transform(kSwitch);
     recover
         ->add_option("--timeout", recover_.timeout, "Seconds to wait for the ledger, and then for the pool")

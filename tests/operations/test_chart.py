@@ -139,7 +139,7 @@ def test_only_an_install_founds_a_pool(api: ApiServer) -> None:
 
     api.add_host("127.0.0.1")
     api.install("--set=image.tag=mistyped")
-    api.install()
+    api.install("--set=image.tag=right")
     (job,) = jobs()
     assert "mistyped" not in job["spec"]["template"]["spec"]["containers"][0]["image"]
     api.call(f"{path}/{job['metadata']['name']}/status", job | {"status": {"succeeded": 1}}, "PUT")

@@ -25,7 +25,8 @@ spec:
       containers:
         - name: init
           image: {{ include "rangewell.image" . }}
-          args: [init, --secret-file=/etc/rangewell/secret, --timeout=600]
+          {{- /* Without existingSecret only a real `helm install` renders this, when no node has a lease. */}}
+          args: [init, --secret-file=/etc/rangewell/secret, --timeout=600{{ if not .Values.existingSecret }}, --just-created{{ end }}]
           env:
             {{- include "rangewell.ledgerVariables" . | nindent 12 }}
           securityContext:

@@ -26,6 +26,7 @@ Status CannotNote(const std::string& secret_file, const std::string& id) {
 }  // namespace
 
 Status Init(const InitOptions& options) {
+  if (options.replace && options.just_created) return {Code::kInvalid, "--just-created excludes --replace"};
   const Result<access::Keys> keys = access::LoadKeys({.secrets = SecretSource(options.secret_file)});
   if (!keys.ok()) return keys.status();
   const Result<uint64_t> named = ChoosePoolId(options.pool_id, 0, *keys);
@@ -37,8 +38,11 @@ Status Init(const InitOptions& options) {
 
   const auto session = LedgerSession::Open(options.ledger, options.tls);
   if (!session.ok()) return session.status();
-  const Result<uint64_t> founded = (*session)->Found(
-      {.pool_id = *named, .shards = options.shards, .replace = options.replace}, ForAtMost(options.timeout));
+  const Result<uint64_t> founded = (*session)->Found({.pool_id = *named,
+                                                      .shards = options.shards,
+                                                      .replace = options.replace,
+                                                      .id_is_new = options.just_created},
+                                                     ForAtMost(options.timeout));
   if (!founded.ok()) return founded.status();
   const std::string id = FormatPoolId(*founded);
 

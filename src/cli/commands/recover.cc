@@ -72,7 +72,8 @@ Result<meta::RecoveryOptions> OptionsFor(const RecoverCommand& command, LedgerSe
                                            : command.drop_unproved ? kDrop
                                                                    : kAsk,
                                .only = command.only,
-                               .credentials = credentials};
+                               .credentials = credentials,
+                               .leases_only = command.leases_only};
 }
 
 Status AwaitServing(const RecoverCommand& command, const meta::RecoveryOptions& options) {

@@ -204,15 +204,17 @@ Status RunNode(const NodeOptions& options) {
   if (!http.ok()) return http.status();
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
+  threads.Start();
   node::KeptMemory memory = ClaimMemory(**node, options.custodian);
   if (const uint64_t owner = node::PoolOf(memory); owner != 0 && owner != config.pool_id) {
+    (*http).reset();
+    threads.Stop();
     reserved.clear();
     return RefuseMemory(
         **node, memory, options.custodian,
         fmt::format("the memory that was kept for this node has objects of the pool {}, and not of {}",
                     FormatPoolId(owner), FormatPoolId(config.pool_id)));
   }
-  threads.Start();
   (*node)->Join(std::move(memory));
 
   const bool may_restart = AwaitStop(**node, process->stop) != SIGINT && !options.custodian.empty() &&

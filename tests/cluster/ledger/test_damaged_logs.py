@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import pytest
 
+from cluster.ledger.mishaps import await_puts
 from cluster.ledger_cells import (
     HEADS,
     LISTS,
@@ -22,7 +23,7 @@ from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
 StartPool = Callable[..., LocalPool]
 
-COMPLAINT = "the pool is halted"
+RESUMED = "the pool is no longer halted"
 
 
 def two_bits(key: bytes, value: bytes) -> Cell:
@@ -61,7 +62,8 @@ def test_a_damaged_log_costs_no_object(start_pool: StartPool, what: str) -> None
     cluster.kill("meta:0")
     cluster.restart("meta:0")
     assert_readable_again(cluster, objects)
-    assert meta_log(cluster).count(COMPLAINT) == 1
+    await_puts(cluster)
+    assert meta_log(cluster).count(RESUMED) == 1
 
 
 def test_a_damaged_log_costs_no_object_of_a_holder_that_is_away(start_pool: StartPool) -> None:

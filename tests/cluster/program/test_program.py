@@ -87,7 +87,7 @@ def test_a_bad_range_leaves_the_output_alone(run, stored, tmp_path, text):
         ("node --memory 16MiB --listen 0.0.0.0:0 --insecure", "--advertise"),
         ("meta --ledger sqlite:unused --listen 0.0.0.0:0", "--insecure"),
         ("meta --ledger sqlite:unused --http 0.0.0.0:0", "--insecure"),
-        ("meta --ledger paper --listen 127.0.0.1:0", "paper"),
+        ("meta --pool-id 0123456789abcdef --ledger paper --listen 127.0.0.1:0", "paper"),
     ],
 )
 def test_bad_command_lines(shared_pool, command, complaint):
