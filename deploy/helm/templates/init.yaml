@@ -25,8 +25,7 @@ spec:
       containers:
         - name: init
           image: {{ include "rangewell.image" . }}
-          {{- /* Without existingSecret only a real `helm install` renders this, when no node has a lease. */}}
-          args: [init, --secret-file=/etc/rangewell/secret, --timeout=600{{ if not .Values.existingSecret }}, --just-created{{ end }}]
+          args: [init, --secret-file=/etc/rangewell/secret, --timeout=600]
           env:
             {{- include "rangewell.ledgerVariables" . | nindent 12 }}
           securityContext:

@@ -149,7 +149,7 @@ def test_etcds_first_answer_may_come_together_with_its_session_ticket(cluster):
     with Gathering(cluster.processes["etcd:0"]["listen"]) as proxy:
         tls = [f"--tls-{name}={cluster.directory}/{name}.pem" for name in ("ca", "cert", "key")]
         refusal = run_program("init", f"--ledger=etcd:{proxy.address}", f"--timeout={PATIENCE / 2}", *tls)
-    assert b"already holds a pool" in refusal.stderr
+    assert b"already holds the pool" in refusal.stderr
 
 
 def test_init_refuses_a_ledger_with_a_pool_though_its_first_read_fails(cluster: LocalPool) -> None:
@@ -164,7 +164,7 @@ def test_init_refuses_a_ledger_with_a_pool_though_its_first_read_fails(cluster: 
         proxy.up = reset_at_first
         tls = [f"--tls-{name}={cluster.directory}/{name}.pem" for name in ("ca", "cert", "key")]
         refusal = run_program("init", f"--ledger=etcd:{proxy.address}", *tls)
-    assert b"already holds a pool" in refusal.stderr
+    assert b"already holds the pool" in refusal.stderr
 
 
 def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
