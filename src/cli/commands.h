@@ -132,6 +132,7 @@ struct RecoverCommand {
   // Proves less, so more needs an order. There is no figure. Turn it on if other nodes than those that answer
   // may have served the pool.
   bool leases_only = false;
+  uint32_t shards = 0;  // 0 for the default.
   std::vector<std::string> only;
   std::vector<std::string> dead;
   bool yes = false;

@@ -398,6 +398,11 @@ class CommandLine {
         ->add_flag("--leases-only", recover_.leases_only,
                    "Other nodes than those that answer may have served, so a roll call proves nothing")
         ->transform(kSwitch);
+    recover
+        ->add_option("--shards", recover_.shards,
+                     "As the pool was founded with, if nobody who answers remembers it")
+        ->transform(kCount)
+        ->default_str("256");
     recover->add_flag("--yes", recover_.yes, "Do not ask for confirmation")->transform(kSwitch);
     recover
         ->add_option("--timeout", recover_.timeout, "Seconds to wait for the ledger, and then for the pool")

@@ -73,7 +73,8 @@ Result<meta::RecoveryOptions> OptionsFor(const RecoverCommand& command, LedgerSe
                                                                    : kAsk,
                                .only = command.only,
                                .credentials = credentials,
-                               .leases_only = command.leases_only};
+                               .leases_only = command.leases_only,
+                               .shards = command.shards != 0 ? command.shards : meta::kDefaultShards};
 }
 
 Status AwaitServing(const RecoverCommand& command, const meta::RecoveryOptions& options) {

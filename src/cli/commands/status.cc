@@ -105,7 +105,7 @@ std::string Format(PoolStatus pool) {
                   "DISK", "KEPT"}};
   for (const NodeStatus& node : pool.nodes) {
     const char* const up = !node.draining ? "up" : node.replicas + node.incoming > 0 ? "draining" : "drained";
-    const char* const down = node.restarting ? "restarting" : "down";
+    const char* const down = node.unproved ? "unproved" : node.restarting ? "restarting" : "down";
     nodes.push_back({node.address, node.up ? up : down, node.domain, FormatSize(node.used),
                      FormatSize(node.memory), to_string(node.replicas), to_string(node.evictions),
                      node.up ? FormatSize(node.read_rate) : "-", node.up ? FormatSize(node.write_rate) : "-",

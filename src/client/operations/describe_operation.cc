@@ -98,6 +98,7 @@ PoolStatus DescribeOperation::Combine() const {
   std::map<std::string, NodeStatus> nodes;
   std::set<std::set<std::string_view>> views_of_nodes_up;
   std::set<std::string> awaited;
+  std::set<std::string> unproved;
   uint32_t served = 0;
   std::pair<size_t, uint64_t> best_informed;
   for (size_t index = 0; index < servers_.size(); ++index) {
@@ -114,6 +115,7 @@ PoolStatus DescribeOperation::Combine() const {
     meta.repairs = description->repairs();
     meta.lookups = description->lookups();
     awaited.insert(description->awaited_servers().begin(), description->awaited_servers().end());
+    unproved.insert(description->unproved().begin(), description->unproved().end());
     status.replicas = description->default_replicas();
     if (wire::Fingerprint(description->map()) == wire::Fingerprint(map_)) served += meta.shards;
     std::set<std::string_view> up;
@@ -123,7 +125,6 @@ PoolStatus DescribeOperation::Combine() const {
       const bool reached = known.reached && (node.reached() || !node.up());
       const bool drive_left_out = known.drive_left_out || node.drive_left_out();
       if (Supersedes(node, known)) known = StatusOf(node);
-      known.unproved = std::ranges::count(description->unproved(), node.heartbeat().address()) > 0;
       known.reached = reached;
       known.stranded = stranded;
       known.drive_left_out = drive_left_out;
@@ -134,6 +135,11 @@ PoolStatus DescribeOperation::Combine() const {
       wire::TakeFigures(*description, status);
     }
     views_of_nodes_up.insert(std::move(up));
+  }
+  // One whose memory stays out is not up, and may be in no roster.
+  for (const std::string& address : unproved) {
+    nodes[address].address = address;
+    nodes[address].unproved = true;
   }
   for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
   status.awaited.assign(awaited.begin(), awaited.end());

@@ -28,6 +28,14 @@ Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
                   leaver, pool.replicas, domains.size())};
 }
 
+Status Unproved(const std::string& node) {
+  return {
+      Code::kUnavailable,
+      fmt::format("the drain cannot finish: {} has objects that may have been removed, and those cannot be "
+                  "copied. Run `rangewell recover` to keep or to drop them, and ask again",
+                  node)};
+}
+
 }  // namespace
 
 void DrainOperation::Start() {
@@ -58,6 +66,7 @@ void DrainOperation::Saw(const PoolStatus& pool) {
         {Code::kInvalid,
          fmt::format("the pool has no node at '{}'. `rangewell status` lists their addresses", node_)});
   }
+  if (node != pool.nodes.end() && !node->up && node->unproved) return EndIfItLasts(Unproved(node_));
   if (node == pool.nodes.end() || !node->up) {
     return EndIfItLasts({Code::kUnavailable, fmt::format("{} is down, so nothing can be moved from it. What "
                                                          "has a replica elsewhere is repaired by itself",
@@ -180,14 +189,7 @@ void DrainOperation::Follow(const PoolStatus& pool, const NodeStatus& node) {
     obstructed_since_ = kNever;
     return LookSoon();
   }
-  if (node.unproved && progress_.replicas_left == left_before) {
-    return EndIfItLasts(
-        {Code::kUnavailable,
-         fmt::format("the drain cannot finish: a drive of {} has objects that may have been removed, and "
-                     "those cannot "
-                     "be copied. Run `rangewell recover` to keep or to drop them, and ask again",
-                     node_)});
-  }
+  if (node.unproved && progress_.replicas_left == left_before) return EndIfItLasts(Unproved(node_));
   if (node.stranded >= progress_.replicas_left) {
     return EndIfItLasts(
         {Code::kUnavailable,

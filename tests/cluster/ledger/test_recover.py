@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shlex
 import shutil
 import sqlite3
@@ -207,9 +208,35 @@ def test_unproved_replicas_are_neither_served_nor_dropped_without_an_order(start
         await_miss(pool, "k0")
     await_unproved(cluster, "node:1")
     assert "rangewell_meta_unproved_nodes 1" in cluster.get(META, "/metrics")[1]
+    left_out = cluster.processes["node:1"]["listen"]
+    assert re.search(f"{left_out} +unproved", cluster.run("status").stdout.decode())
+    assert b"rangewell recover" in cluster.run("drain", left_out).stderr
+    assert "rangewell recover" in cluster.get("node:1", "/readyz")[1]
     assert cluster.recover("--keep-unproved").returncode == DONE
     cluster.await_ready(nodes=2)
     assert_readable_again(cluster, objects)
+
+
+def test_a_roll_call_counts_only_on_the_operators_word(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    objects = fill(cluster)
+    cluster.kill(META)
+    cluster.terminate(NODE)
+    wipe(cluster)
+    cluster.restart(META, NODE)
+    eventually(lambda: b"24 replicas" in cluster.recover("--leases-only").stdout)
+    assert "no other nodes have served" in cluster.await_recovery()
+    assert_readable(cluster, objects)
+
+
+def test_a_pool_that_nobody_remembers_gets_the_shards_that_are_given(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    cluster.kill(META, NODE)
+    wipe(cluster)
+    cluster.restart(META, NODE)
+    cluster.await_recovery("--shards=8")
+    with cluster.connect() as pool:
+        assert pool.status(PATIENCE)["shards"] == 8
 
 
 def up_again(cluster: LocalPool, *flags: str) -> subprocess.CompletedProcess[bytes]:
