@@ -7,7 +7,7 @@ from time import sleep
 
 import workloads as work
 from cluster import Cluster, Remote, wait_until
-from scenarios import QUIET, chaos, finish, hold, require, scenario
+from scenarios import QUIET, chaos, finish, hold, recover, require, scenario
 
 SMALL = {"nodes": 3, "metas": 2, "etcds": 1, "memory": "32MiB", "full": True}
 
@@ -183,12 +183,13 @@ def disks_ledger_forgets(pool: Cluster, rng: Random) -> None:
     client = pool.client()
     keys = _fill(pool, client, "pair", 500, 2)
     client.run("repeat", work.read_one_of, 50, keys, (0.25, 1.0))
-    with pool.killed(rng.choice(pool.nodes)):
+    with pool.killed(absent := rng.choice(pool.nodes)):
         earlier = pool.copy_ledger()
         require(set(client.run(work.remove_all, keys[::2], 20.0)) == {"ok"}, "the removes are acknowledged")
         with pool.fault("wipe", pool.metas, ["F12", "D20"]), pool.killed(*rng.sample(pool.metas, rng.randrange(3))):
             pool.roll_ledger_back(earlier)
     with pool.fault("wipe", pool.metas, ["F12", "D20"]):
+        recover(pool, drop=[absent])
         sleep(QUIET)
     sleep(20)
     pool.writer.probe("survives_wipe", "the objects left", keys[1::2], client.run(work.read_all, keys, 8.0))
