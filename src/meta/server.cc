@@ -362,7 +362,7 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
                        ? NoLedger()
                        : wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
   if (!shards_->AllOpen()) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
-  NodeInfo* listed = roster_.Find(dead);
+  const NodeInfo* listed = roster_.Find(dead);
   const bool known = shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
   // The operator may be wrong, and a node that is only paused would serve on when it wakes.
@@ -371,9 +371,9 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   };
   if (roster_.AnyRunAt(dead, may_have_lease))
     return respond(wire::ResponseMessage(wire::RETRY, "the node's last lease has yet to run out"));
-  if (listed != nullptr) listed->forgotten = true;
 
-  for (const NodeInfo& node : roster_.nodes()) {
+  for (NodeInfo& node : roster_.nodes()) {
+    node.forgotten |= node.address() == dead;
     if (dead == wire::kAbsentNodes || node.address() == dead) roster_.EndRestartAt(node.address());
   }
   const auto waiting = std::make_shared<size_t>(1);

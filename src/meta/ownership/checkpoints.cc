@@ -25,10 +25,11 @@ void Checkpoints::Admit(const NodeInfo& node) {
   wire::SetStamp(log.head.mutable_checkpoint(), std::max(At(ended_at_), struck));
 }
 
-// One that is away does until it leaves the roster, or another has its address.
+// One that is away does until it leaves the roster, or another has had its address.
 bool Checkpoints::Counts(const NodeInfo& node) const {
   if (!MayHaveDisks(node)) return false;
-  return node.up() || (views_.PlaceOf(node.id) != Views::kStranger && !services_.roster.IsReplaced(node));
+  const bool replaced = node.succeeded() && !services_.roster.HeardOfLate(node);
+  return node.up() || (views_.PlaceOf(node.id) != Views::kStranger && !replaced);
 }
 
 // Nothing if the pool has no disks.

@@ -103,6 +103,7 @@ NodeList::Drives NamedDrives::Present() const {
     const bool known = Has(running, drive.id) || Has(Named(), drive.id);
     return known && !std::ranges::binary_search(unmoved, PlaceOf(drive), {}, PlaceOf);
   });
+  stopped.erase(std::ranges::unique(stopped, {}, PlaceOf).begin(), stopped.end());  // Runs at one address.
   std::ranges::merge(running, stopped, std::back_inserter(present));
   return present;
 }

@@ -195,10 +195,10 @@ TEST_P(Story, ANodeThatJoinedAfterATakeoverHidesNoMiss) {
   for (Program& meta : sim->metas()) sim->Kill(meta), sim->Start(meta);
   sim->RunFor(15s);
   Program& holder = *Holders("k")[0];
-  Cut(sim->AddNode(), Owner("k"));
-  sim->RunFor(5s);
   sim->Kill(holder), sim->Start(holder);
-  sim->RunFor(kLeaseWait);
+  sim->RunFor(kLeaseWait - 6s);
+  Cut(sim->AddNode(), Owner("k"));
+  sim->RunFor(6s);
   EXPECT_CODE(Read("k"), kMiss);
   EXPECT_TRUE(Put("k").yes);
 }

@@ -30,9 +30,9 @@ class Clearing : public Story {
     return replicas;
   }
 
-  void ExpectEmptyBeforeItServes(Program& node, bool needs_an_order = false) {
+  void ExpectEmptyBeforeItServes(Program& node) {
     sim->Resume(node);
-    if (needs_an_order) RecoverAndDrop();
+    sim->on_call().Attend(/*patient=*/false);
     Until([&] { return node.node->store().leases().CoverAll(node.process->Now()); });
     EXPECT_EQ(node.node->stats().replicas, 0);
   }
@@ -90,7 +90,7 @@ TEST_P(Clearing, OutlastsAWipeThoughTheNodeFellSilentDuringIt) {
   sim->ReplaceLedger({});
   RestartMetas();
   Recover();
-  ExpectEmptyBeforeItServes(holder, /*needs_an_order=*/true);
+  ExpectEmptyBeforeItServes(holder);
 }
 
 // The owner knows none of its keys, so no retirement logs a tombstone once it is absent.
@@ -108,7 +108,7 @@ TEST_P(Clearing, ANodeThatBecameAbsentDuringItBringsNothingBackMuchLater) {
   if (GetParam() > 4) sim->RunFor(30s);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({}), RestartMetas(), Recover();
   sim->RunFor(30s);
-  ExpectEmptyBeforeItServes(holder, /*needs_an_order=*/GetParam() % 2 == 0);
+  ExpectEmptyBeforeItServes(holder);
 }
 
 TEST_P(Clearing, AnInventoryThatComesAfterThePassBringsNothingBack) {

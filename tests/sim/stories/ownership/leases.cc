@@ -505,7 +505,7 @@ TEST_P(Leases, ForgettingTheAbsentEndsTheTombstonesThatAWipeCosts) {
   const uint64_t tombstones = Total(&Stats::tombstones);
   EXPECT_GT(tombstones, 0);
   EXPECT_EQ(Forget("absent"), wire::OK);
-  sim->RunFor(kHeartbeatInterval);  // Until the owner has seen that the pool has no disks.
+  sim->RunFor(2 * kHeartbeatInterval);  // Until the owner has seen that the pool has no disks.
   EXPECT_TRUE(Put("second").yes);
   EXPECT_EQ(Total(&Stats::tombstones), tombstones);
   EXPECT_CODE(Read("k", 1), kOk);

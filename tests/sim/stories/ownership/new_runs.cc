@@ -117,6 +117,25 @@ TEST_P(NewRuns, ADriveOutlastsTheRunThatHadIt) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+// The earlier run is still absent, and has named the same drive. With even seeds the later one is drained.
+TEST_P(NewRuns, ADriveIsNotAwaitedOnceForEachRunThatHadIt) {
+  Program& holder = BeginWithOneCopyOnADisk();
+  Restart(holder);
+  sim->RunFor(20s);
+  if (GetParam() % 2 == 0) {
+    bool drained = false;
+    sim->Drain(0, holder, 1min, [&](const Status& status) { drained = status.ok(); });
+    Until([&] { return drained; });
+    sim->Stop(holder);
+  } else {
+    sim->Kill(holder);
+    sim->RunFor(20s);
+    sim->Start(holder);
+  }
+  sim->RunFor(11min);
+  EXPECT_EQ(Owner("k").meta->Describe().drives_left_out_size(), 0);
+}
+
 // Its runs are more than a log keeps of absent nodes.
 TEST_P(NewRuns, ACrashLoopFillsNoRosterAndNoLog) {
   Begin({.shards = 2});
