@@ -57,6 +57,7 @@ The simulator has an operator (`tests/sim/operator.h`), who knows the truth and 
 
 - A lost ledger needs an operator, where it often healed in 15 s.
 - A node that returns after a recovery mostly needs an order, where it often lost only what had been removed. The witnesses' tombstones are gone.
+- Until `forget absent`, a meta server that has been paused for 3 s waits a lease before it changes anything, since it may have missed the nameless nodes.
 - `src/` lost about 900 lines, where 2,000 were hoped for. The recovery, its command, the identity of ledgers and the reading of earlier formats are new.
 
 ## Tests that changed
@@ -69,7 +70,7 @@ The stories in `tests/sim/stories/ledger` asserted that the pool heals by itself
 | `repaired_logs.cc` | `latecomers.cc` |
 | `witnesses.cc`: an absent node loses only the keys of recalled tombstones | It stays out whole, serves nothing that was removed, and is dropped by order |
 | `empty_ledgers.cc`: which pool a server founds or adopts | Rewritten: it founds none |
-| `ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects` | It keeps them, and needs an order |
+| `ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects` | It keeps them, and needs an order. So does one that sleeps through a takeover and then a wipe |
 | `stand_ins.cc`, `recall_test.cc`, and the unit tests of holds in labels | Deleted with their code |
 | Stories of servers and nodes of older releases beside new ones | Deleted. Nodes and servers now refuse another `kControlVersion` |
 | Stories with *Still* in their names that recorded faults of holds, gaps and rival pools | Deleted with their known issues, or turned round |

@@ -98,6 +98,12 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
     text += fmt::format("None of those nodes remembers the pool, so it will be empty, with {} shards.\n",
                         decision.map.shards_size());
   if (proof.two_histories) text += "The nodes have followed two histories, so neither proves anything.\n";
+  for (const auto& [address, roll] : survey.nodes) {
+    if (!decision.unproved.empty() && roll.memory().generation().id() != proof.generation.id())
+      text += fmt::format(
+          "{} is not in the pool's last generation, so only leases prove anything while it answers.\n",
+          address);
+  }
   if (proof.members_missing > 0) {
     std::set<std::string> down;
     for (const wire::ServerRoll& server : survey.servers)

@@ -42,6 +42,7 @@ class MovedLedger : public LostLedger {
     StartOn(0, nullptr);
     UntilRecovered();
     ASSERT_TRUE(Put("k").yes);
+    ASSERT_TRUE(sim->Forget("absent").ok());
     StartOn(1, &old);
     sim->RunFor(15s);
   }
@@ -225,6 +226,7 @@ TEST_P(MovedLedger, NorDoesTheLossOfTheOtherServer) {
   sim->Kill(sim->metas()[0], lose_power);
   EXPECT_FALSE(OldFileServesWithin(35s));
   StartOn(0, nullptr);
+  sim->RunFor(5s);  // Until then the only server that answers is halted, and calls fail at once.
   EXPECT_CODE(Read("k", 1, 20s), kOk);
 }
 
@@ -266,6 +268,7 @@ TEST_P(MovedLedger, AnEmptyLedgerWhereAllTheMembersOnceWereIsNoWipe) {
   StartOn(0, &empty);
   CallByNewClients(20s);
   StartOn(1, nullptr);
+  sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 

@@ -120,7 +120,8 @@ class Witnesses : public LostLedger {
   void Return() {
     StartFirst();
     EXPECT_CODE(Read("removed", 1, 20s), kMiss);
-    EXPECT_TRUE(StaysOutWith(first(), kept) && StaysOutWith(first(), removed));
+    EXPECT_TRUE(StaysOutWith(first(), removed));
+    EXPECT_TRUE(StaysOutWith(first(), kept) || copied_back);  // A repair may have given it another.
     EXPECT_EQ(ExpectAnOrderIsNeeded().unproved, std::vector{first().address});
     RecoverAndDrop();
     sim->RunFor(5s);
@@ -323,7 +324,6 @@ TEST_P(Witnesses, SoDoesACopyOfARunningNodesDisk) {
   BeginWithAStoppedNode(3);
   // This is a copy. The node runs meanwhile, so none is absent, and the tombstones raise no floor.
   std::vector<Medium> disks = first().media;
-  const auto on_them = first().unjudged;
   sim->Start(first());
   sim->RunFor(2s);
   LedgerService::Contents before = sim->ledger().contents();
@@ -332,7 +332,6 @@ TEST_P(Witnesses, SoDoesACopyOfARunningNodesDisk) {
   GoBackTo(std::move(before));
   sim->Kill(first());
   first().media = std::move(disks);
-  first().unjudged = on_them;
   Return();
 }
 

@@ -397,8 +397,8 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPo
   sim->Pause(sleeper);
   for (int wipes = 0; wipes < 2; ++wipes) {
     BeginAgain();
-    RestartMetas();  // So that nobody remembers the pool before.
-    UntilRecovered();
+    RestartMetas();                   // So that nobody remembers the pool before.
+    if (wipes > 0) UntilRecovered();  // The nodes know of another generation with that number.
     EXPECT_TRUE(Put("k").yes);
   }
   sim->Resume(sleeper);
