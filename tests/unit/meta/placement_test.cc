@@ -22,8 +22,8 @@ class Placement : public testing::Test {
       const std::string host = HostOf(roster_.nodes().size());
       wire::NodeHeartbeat heartbeat;
       heartbeat.set_address(host + ":7410");
-      NodeInfo& node = *roster_.Enrol(heartbeat, host);
-      roster_.Connected(node, channel_, host);
+      NodeInfo& node = *roster_.Enrol(heartbeat.address(), heartbeat.incarnation());
+      roster_.Connected(node, channel_, host, /*uptime_us=*/0);
       heartbeat.set_domain(host);
       heartbeat.set_memory(memory);
       heartbeat.set_largest_object(memory);
