@@ -42,6 +42,31 @@ These are from a model of one drive in 50 lines of Python, with blocks of one si
 
 Not built: beginning moves early enough for a long stretch, which fails if the stretch is read late. Nor passing over all segments with anything wanted, since one object in each would stop the drive.
 
+## On real processes
+
+`chat --disk 10 --no-faults --no-budgets --hosts 4 --node-bytes 10000000`, with `--seconds 35` for the agents and seeds 1 to 3, and 45 for the synthetic trace. The pool had two cores of a busy machine. No request failed.
+
+| Agents | `write_amplification` | Written, MB | Of which moves | Hits over an unbounded cache's |
+| --- | --- | --- | --- | --- |
+| `af5ea743` | 1.65, 1.76, 1.61 | 1,079, 1,137, 1,098 | | 0.993, 0.977, 0.988 |
+| **An LRU of 3/4** | **1.12, 1.20, 1.10** | 752, 823, 721 | 124, 177, 101 | 0.992, 0.985, 0.989 |
+| Of 5/8 | 1.05, 1.06, 1.05 | 681, 663, 687 | 46, 47, 50 | 0.994, 0.997, 0.997 |
+| Only what is being read | 1.02 | 636 | 6 | 0.989 |
+
+On the synthetic trace the first three gave 1.13, 1.12 and 1.11, with hits of 0.977, 0.973 and 0.973. Only half of that excess is moves.
+
+- **The aim of 1.1 is just missed.** 5/8 meets it on the agents' trace, and `SizeOfLru` is the only line to change. It was not taken, since it gives up read objects sooner beside older unread ones, which was the harm to be ended.
+- These drives overstate the moves. Their largest objects are longer than a segment, so moves begin about a tenth of a pass early. On a drive of terabytes that lead is under a thousandth.
+- The benchmark estimates the bytes saved from a mean size, and here by up to a tenth too many. Counted in the node, 3/4 wrote 1.23, 1.31 and 1.20 for each byte saved, and 5/8 about 1.10.
+- Runs that overloaded the two cores say little. At the trace's own pace 3/4 gave 1.31 with 7 failed requests, against 1.65 with none. With nodes of the usual size and kills, hundreds of requests failed, before and after. The published run on 16 hosts was not repeated.
+
+The tester's scripts now lose nothing. A harder form has 32 MiB of memory beside a drive of 512 that writes 50 MiB/s. 300 MiB are read, and 150 put at 15 MiB/s:
+
+| | Lost, of 1,200 that were read | Evicted unsaved | Written, MiB |
+| --- | --- | --- | --- |
+| `af5ea743` | 233 | 63 | 376 |
+| Now | 0 | 0 | 204 |
+
 ## Through a crash
 
 - A scan takes the newer copy if it is sure to be durable: the label names it, or its run has begun a later segment. Both follow a flush. A later segment of *another* run proves nothing.
@@ -57,10 +82,12 @@ Not built: beginning moves early enough for a long stretch, which fails if the s
 
 ## The tests
 
-`FullDrive` and `BesideAnLru`, in `tests/unit/storage/disk_retention_test.cc`. The second believes nothing that the node says about why it evicted.
+`FullDrive` and `BesideAnLru`, in `tests/unit/storage/disk_retention_test.cc`. The second believes nothing that the node says about why it evicted. Its drive always keeps up, so it passes on `af5ea743` too.
+Five of `FullDrive` fail there. The other three guard the new rules: a stretch must go in the end, what is being read must stay, and a moved copy may be torn.
 
 ## Limits
 
 - A first use can come too late, if the object is already in the next three segments. The cache had given it up long before.
 - Unread objects in a dense segment stay with it, and so outlive newer unread ones.
+- A true LRU would also keep the last quarter. An object that was read can be overwritten while up to a quarter of the drive is older.
 - Each drive has its own cache. A node's drives fill evenly, so they agree roughly.

@@ -519,6 +519,29 @@ TEST_F(StoreWithSlowFlushes, SavesGoOnWhileASummaryWaitsAndLabelsWaitForIt) {
   EXPECT_TRUE(AllAreSound());
 }
 
+TEST_F(StoreWithSlowFlushes, ASummaryIsNotWrittenUntilTheOneBeforeIsDurable) {
+  FakeDrive& drive = *drives_[0];
+  SaveOneMore();
+  const uint64_t sequence = log().segments_begun() - 1;
+  const Bytes before = drive.bytes;
+  const auto places_written = [&] {
+    return std::ranges::count_if(std::array{0, 1}, [&](int place) {
+      const uint64_t at = log().geometry().EndOfSummary(sequence, place) - storage::kBlockBytes;
+      return !std::equal(&before[at], &before[at + storage::kBlockBytes], &drive.bytes[at]);
+    });
+  };
+  BeginLabels();
+  drive.RunOne(0);
+  auto summary = std::exchange(drive.pending, {});
+  while (log().segments_begun() < sequence + 3) PutSmall();
+  EXPECT_EQ(places_written(), 0);
+  drive.pending = std::move(summary);
+  RunAllButFlushes();
+  EXPECT_EQ(places_written(), 1);
+  RunDrives();
+  EXPECT_EQ(places_written(), 2);
+}
+
 TEST_F(StoreWithSlowFlushes, ALabelWaitsForAFullSegmentsSummaryAndAHungFlushIsNoticed) {
   FakeDrive& drive = *drives_[0];
   auto summary = TakeLastSummary();

@@ -48,14 +48,15 @@ TEST_F(FullDrive, ALongStretchThatWasReadIsKeptWithoutWritesAndHoldsNoSaveUp) {
 TEST_F(FullDrive, SavesNeverOvertakeMoves) {
   Start(16 * kMiB, 64 * kMiB);
   PutUpTo(700);
-  for (uint64_t i = 0; i < 500; i += 2) Read(i);
-  while (puts_ < 1000) {
+  for (uint64_t i = 0; i < 450; ++i) {
+    if (i % 3 != 0) Read(i);
+  }
+  while (Has(240)) {
     for (int i = 0; i < 8; ++i) PutAlone(), now_ += 1s;
     for (int steps = 0; steps < 12 && !drives_[0]->pending.empty(); ++steps) drives_[0]->RunOne(0);
   }
   RunDrives();
-  EXPECT_FALSE(Has(101));
-  for (uint64_t i = 0; i < 500; i += 2) ASSERT_TRUE(ReadFromDisk(i)) << i;
+  for (uint64_t i = 0; i < 450; ++i) ASSERT_TRUE(i % 3 == 0 || ReadFromDisk(i)) << i;
 }
 
 TEST_F(FullDrive, WhatWasReadOnlySoonAfterItsSaveIsNotMoved) {
