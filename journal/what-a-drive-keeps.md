@@ -79,6 +79,7 @@ The tester's scripts now lose nothing. A harder form has 32 MiB of memory beside
 - An object's fragments need no longer lie in successive segments. A scan drops a listing if one of its segments has a later start, and no longer by its distance from the head.
 - A segment can stay for months, so a label's bitmaps come in pieces. Otherwise one old object would cost a bit for each later one.
 - Copies leave three segments of a small drive free, and not two.
+- A copy takes 913 bytes of heap, against 821, by `mallinfo2`. The allowance counts 96 more.
 
 ## The tests
 

@@ -6,8 +6,8 @@
 namespace rangewell::storage {
 namespace {
 
-// Its entry and DiskCopy, its places in the index, and the allocator's headers.
-constexpr size_t kBytesBesideRecord = 512;
+// Its entry and DiskCopy, its places in the indexes, and the allocator's headers.
+constexpr size_t kBytesBesideRecord = 608;
 constexpr Duration kUnsoundFor = 1min;
 
 DiskTier::Amount AmountOf(const Replica& replica) { return {1, replica.pages, replica.overhead}; }
