@@ -121,6 +121,26 @@ TEST_P(SharedLog, ANewOwnerLogsEveryChangeUntilItHasReadTheReceipts) {
   EXPECT_FALSE(ReturnsWith(version));
 }
 
+// Only another node has receipts. The server dies while the sleeper's inventory is on its way.
+TEST_P(SharedLog, ANodeIsStillBehindAfterAnInventoryThatBrokeOff) {
+  BeginWithASleeper();
+  const Version version = Latest("k").version;
+  EXPECT_CODE(Remove("k"), kOk);
+  ChangeManyOtherKeys(*sim);
+  PutOnAbsentNode("another's");
+  ASSERT_FALSE(ReceiptCells().empty());
+  Slow(sleeper->id(), sim->metas()[0].id(), 400ms);
+  sim->Resume(*sleeper);
+  Until([&] { return Head("k").views().rbegin()->size() == 3; });
+  sim->RunFor(600ms);  // Its mark has arrived, and it has been asked to list.
+  ASSERT_TRUE(sleeper->node->store().Find(version));
+  sim->Kill(sim->metas()[0], /*lose_power=*/true);
+  Heal();
+  sim->Start(sim->metas()[0]);
+  sim->RunFor(30s);
+  EXPECT_FALSE(sleeper->node->store().Find(version));
+}
+
 // An older release passes them on, and logs nothing for their sake.
 TEST_P(SharedLog, ReceiptsAreVoidOnceAnOwnerHasNotKeptThem) {
   ForgetAllButTheReceipts();
