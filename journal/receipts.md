@@ -75,3 +75,17 @@ In these cases an overflow costs what it did before.
 | `LogChanges`, `Carry`, `CarryClears`, `NameVersion`, `LogUntilRead`, `EndWhenLanded`, `VoidAfterOld`, `StayBehind` | 96, 96, 34, 174, 520, 81,194, 303 and 8: an ended version is back |
 
 Its one violation with every rule was its own: a forgotten drive's keys left the index without drop notes.
+
+**The stories** are in `shared_log.cc` and `disks.cc`. Thirteen parts of the code were switched off in turn, in one build. Twelve failed a story. None failed without the node's staying behind, so `ANodeIsStillBehindAfterAnInventoryThatBrokeOff` was added, which does.
+No story covers the wait for the standby after such an inventory, or receipts that outgrow their budget.
+
+**The simulator** ran 1,500 seeds from 20,000,000 and as many from 25,000,000. None failed at `af5ea743`, and one did with receipts: 25,001,093, by a needless repair, which was not traced. Other changes of that hour had moved the seeds too.
+The random runs never fill a log, and their checks have no excuse for an overflow. So a throwaway build gave the log no room at all, and ran 400 seeds from 25,000,000 and 600 from 10,000,000.
+Nodes listed 1,134 replicas as behind, of which 989 had a receipt. No ended version came back. Two runs lost an object: one that was held after a wipe, and one whose node was cut off 0.2 s after a takeover from a dead server. The second looks like the first limit above, but that was not confirmed.
+
+## Puts still wait for the ledger
+
+While a node with disks is away, a new owner still logs every put, until the log has turned over. In the first script 171,750 puts logged 139,959 tombstones. That now costs no object, and a drive with receipts no longer holds the checkpoint for a second turn of the log.
+
+Passing the holder as soon as its receipts are written would end the wait. It is safe, but would lose objects unless the receipts are complete, and a new owner cannot tell that: its index also counts as knowing a node that came back from a disk and died before it had listed.
+The owner that saw the node in good order could say so in the cell. That was not built.
