@@ -46,6 +46,13 @@ The simulator has an operator (`tests/sim/operator.h`), who knows the truth and 
 - A node from a forked history entered by the floors, after a rollback that nobody saw and then a wipe (`AForkIsNoticedAfterManyTakeovers`). A latecomer is now proved only if it was synced in the last epoch.
   The model had no counterexample for that rule, so it had been left out.
 
+## What a tester found on real processes
+
+The tester was a model that wrote none of this.
+
+- **`recover` with a mistyped `--ledger` stopped all reads.** It made that file, fenced the servers, and waited for them in vain, while the leases that were its proof ran out. It now first writes a *knock*, and fences only once a server has read it.
+- `recover` on a sound ledger said that all was well, while the servers were halted on another.
+
 ## What cannot be won
 
 - **A ledger that goes back in place while nobody is left to tell.** A copy or a restore by etcd's tool has another identity, and halts the pool. A snapshot of the whole machine does not.

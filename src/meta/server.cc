@@ -413,6 +413,8 @@ void Server::CallRoll(const wire::RollCall& call, const Respond& respond) {
   roll.set_address(address());
   roll.set_confirmed(membership_->confirmed());
   *roll.mutable_map() = membership_->map();
+  roll.set_halted(membership_->halt().why());
+  roll.set_knock(membership_->knock());
   roll.set_next_generation(membership_->next_generation());
   for (const auto& [id, peer] : peers_) {
     if (peer.node_address.empty()) continue;

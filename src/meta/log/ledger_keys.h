@@ -18,6 +18,8 @@ inline const std::string kMap = kWatched + "map";
 // It names the map's pool and version, and guards changes to it. Guarded by its own bytes, a map that was
 // damaged on one etcd member would make that member judge a transaction otherwise than the rest.
 inline const std::string kMapStamp = kWatched + "stamp";
+// A random value, by which `rangewell recover` learns that the servers read the ledger that it was given.
+inline const std::string kKnock = kWatched + "knock";
 inline const std::string kRenewals = kWatched + "beat/";
 inline std::string Renewal(uint64_t member) { return fmt::format("{}{:016x}", kRenewals, member); }
 

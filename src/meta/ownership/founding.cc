@@ -58,6 +58,7 @@ wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, u
 ledger::Transaction BeginGeneration(const ledger::Page& page, const wire::PoolMap& first, uint64_t random) {
   ledger::Transaction transaction{.urgent = true};
   StoredMap::In(page).Replace(first, random, transaction);
+  transaction.writes.push_back({keys::kKnock});
   for (const ledger::Cell& cell : page.cells) {
     if (cell.key.starts_with(keys::kRenewals) && transaction.writes.size() < ledger::kMaxCells)
       transaction.writes.push_back({keys::Membership(keys::LastNumberOf(cell.key))});

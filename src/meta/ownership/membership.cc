@@ -86,10 +86,10 @@ bool Membership::waking() const {
 std::string Membership::WhyHalted() const {
   if (!halted()) return "";
   return fmt::format(
-      "the pool is halted, since {}. Reads go on, but nothing can be put or removed. If the pool's own "
-      "ledger "
-      "still exists, give it to the meta servers. Otherwise run `rangewell recover`, before any meta server "
-      "is restarted",
+      "the pool is halted, since {}. Nothing can be put or removed, and reads go on only while the nodes' "
+      "leases do. If this server has the wrong ledger, give it the pool's own. Otherwise run `rangewell "
+      "recover`, "
+      "before any meta server is restarted",
       halt_.why());
 }
 
@@ -207,6 +207,7 @@ void Membership::AfterNextPoll(std::function<void(bool)> done) {
 
 void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   const StoredMap stored = StoredMap::In(page);
+  knock_ = stored.knock;
   std::string fault = stored.FaultFor(pool_id_);
   const bool is_own = stored.map && stored.map->pool_id() == pool_id_;
   // A restored etcd may in time look like the original again.

@@ -54,6 +54,8 @@ class Membership {
   bool ledger_lost() const;
   bool halted() const { return !halt_.why().empty(); }
   std::string WhyHalted() const;  // And what to do about it. Empty if it is not.
+  const Halt& halt() const { return halt_; }
+  const std::string& knock() const { return knock_; }  // As in the ledger.
   uint32_t next_generation() const {
     return std::max(halt_.until(), map_.shards().empty() ? 0 : map_.generation().number() + 1);
   }
@@ -173,6 +175,7 @@ class Membership {
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
   Halt halt_;
+  std::string knock_;
   std::string halt_told_;  // In the log.
   bool proven_ = false;
   std::set<uint32_t> logged_;

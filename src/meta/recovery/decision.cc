@@ -134,6 +134,12 @@ Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess) 
   if (stored.map && decision.why_halted.empty()) {
     decision.why_halted = stored.map->halted();
     if (decision.why_halted.empty()) {
+      if (std::ranges::count(survey.servers, "", &wire::ServerRoll::halted) == 0) {
+        return Status(Code::kUnavailable,
+                      fmt::format("this ledger is sound, but the meta servers are halted, since {}: give "
+                                  "them this ledger, or check --ledger",
+                                  survey.servers.front().halted()));
+      }
       decision.map = *stored.map;
       const wire::Generation& generation = stored.map->generation();
       decision.unproved = ListUnproved(survey, generation, [&](const wire::Stock& stock) {

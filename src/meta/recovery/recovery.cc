@@ -12,7 +12,12 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kTimeout = 2s;
+constexpr Duration kKnockHeardWithin = 5s;
 constexpr int kAttemptsToWrite = 8;
+
+Status TakesNoWrites() {
+  return {Code::kUnavailable, "the ledger takes no writes: check it, and run `rangewell recover` again"};
+}
 
 void AddNames(google::protobuf::RepeatedField<uint64_t>& list, std::set<uint64_t> names) {
   names.insert(list.begin(), list.end());
@@ -99,11 +104,37 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
   return plan;
 }
 
-// The fence ends the renewal of leases, and so reads. It therefore comes only once the operator has agreed.
+// The fence ends the renewal of leases, and so reads. It therefore comes only once the operator has agreed,
+// and a server has shown that it would find the new map.
 void Recovery::CarryOut(std::function<void(Status)> done) {
   if (!planned_) return done({Code::kInvalid, "there is no plan to carry out"});
   done_ = std::move(done);
   if (planned_->why_halted.empty()) return Write(kAttemptsToWrite);
+  const std::string knock = std::to_string(loop_.Random());
+  ledger_.Apply({.writes = {{keys::kKnock, knock}}, .urgent = true}, kTimeout,
+                lifetime_.Guard([this, knock](ledger::Commit commit) {
+                  if (commit.outcome != ledger::Outcome::kCommitted) return done_(TakesNoWrites());
+                  AwaitKnock(knock, loop_.Now() + kKnockHeardWithin);
+                }));
+}
+
+void Recovery::AwaitKnock(const std::string& knock, Time until) {
+  Surveyor::Options unfenced = servers_;
+  unfenced.fence = 0;
+  auto surveyed = [this, knock, until](const Result<Survey>& survey) {
+    if (!survey.ok()) return done_(survey.status());
+    if (std::ranges::count(survey->servers, knock, &wire::ServerRoll::knock) > 0) return Fence();
+    if (loop_.Now() >= until) {
+      return done_({Code::kInvalid,
+                    "no meta server reads this ledger, so the pool is as it was: check --ledger, or give the "
+                    "servers this one"});
+    }
+    timer_->Set(loop_.Now() + kRenewalInterval, [this, knock, until] { AwaitKnock(knock, until); });
+  };
+  surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, std::move(unfenced), std::move(surveyed));
+}
+
+void Recovery::Fence() {
   surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_, [this](const Result<Survey>& survey) {
     const Status prepared = survey.ok() ? PrepareGeneration(*survey) : survey.status();
     prepared.ok() ? Write(kAttemptsToWrite) : done_(prepared);
@@ -134,9 +165,7 @@ void Recovery::Admit(wire::Admissions& admissions, const std::set<uint64_t>& pro
 
 void Recovery::Write(int attempts_left) {
   auto read = [this, attempts_left](std::optional<ledger::Page> page) {
-    if (attempts_left == 0)
-      return done_(
-          {Code::kUnavailable, "the ledger takes no writes: check it, and run `rangewell recover` again"});
+    if (attempts_left == 0) return done_(TakesNoWrites());
     if (!page) return Write(attempts_left - 1);
     const StoredMap stored = StoredMap::In(*page);
     if (next_ && GenerationIn(*page) == next_->generation().id()) return done_({});

@@ -52,6 +52,8 @@ class Recovery {
 
  private:
   Result<RecoveryPlan> MakePlan(const Survey& survey);
+  void AwaitKnock(const std::string& knock, Time until);
+  void Fence();
   Status PrepareGeneration(const Survey& survey);
   void Admit(wire::Admissions& admissions, const std::set<uint64_t>& proved) const;
   void Write(int attempts_left);

@@ -77,6 +77,33 @@ def test_nothing_is_made_until_the_operator_agrees(start_pool: StartPool) -> Non
     assert not list(volume(cluster).iterdir())
 
 
+def test_recover_with_a_mistyped_ledger_stops_no_read(start_pool: StartPool, tmp_path: Path) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    objects = fill(cluster)
+    wipe(cluster)
+    cluster.await_halt()
+    result = run_program(
+        "recover", "--yes", f"--ledger=sqlite:{tmp_path}/typo.db", f"--pool={cluster.address}"
+    )
+    assert result.returncode == BAD_INPUT and b"no meta server reads this ledger" in result.stderr, result
+    assert "has begun" not in cluster.await_halt()
+    assert "leases have run out" not in cluster.await_recovery()
+    assert_readable_again(cluster, objects)
+
+
+def test_recover_does_not_call_a_pool_sound_whose_servers_have_another_ledger(
+    start_pool: StartPool, tmp_path: Path
+) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    own = cluster.ledger_flags()
+    cluster.kill(META)
+    set_option(cluster, META, "--ledger", f"sqlite:{tmp_path}/typo.db")
+    cluster.restart(META)
+    cluster.await_halt()
+    result = run_program("recover", "--yes", *own, f"--pool={cluster.address}")
+    assert result.returncode != DONE and b"give them this ledger" in result.stderr, result
+
+
 def test_servers_go_on_by_themselves_when_their_volume_comes(start_pool: StartPool, tmp_path: Path) -> None:
     cluster = start_pool()
     objects = fill(cluster)

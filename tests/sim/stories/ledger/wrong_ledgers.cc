@@ -396,9 +396,11 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPo
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   for (int wipes = 0; wipes < 2; ++wipes) {
-    BeginAgain();
-    RestartMetas();                   // So that nobody remembers the pool before.
-    if (wipes > 0) UntilRecovered();  // The nodes know of another generation with that number.
+    const uint64_t earlier = sim->Map().generation().id();
+    sim->truth().PoolReplaced(sim->Map().generation().number());
+    sim->Found(/*replace=*/true);
+    Until([&] { return sim->Map().generation().id() != earlier; });
+    RestartMetas();  // So that nobody remembers the pool before.
     EXPECT_TRUE(Put("k").yes);
   }
   sim->Resume(sleeper);
