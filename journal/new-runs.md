@@ -19,6 +19,8 @@ A run is *succeeded* once another has answered at its address, until any server 
 | The run is forgotten after ten minutes | It is succeeded, and absent | After a cold takeover, every change would log a tombstone until an operator came |
 | Its drives are counted once | It is succeeded | A node that crashed twice, or crashed and was drained, left a drive "left out" for good: `ADriveIsNotAwaitedOnceForEachRunThatHadIt`, 4 seeds of 4 |
 
+A run that left only its disks leaves the log as soon as its successor has listed. At first its copies then vanished without [receipts](receipts.md), so an overflow emptied a drive that had been left out: `SoDoesOneThatIsLeftOutAfterAnOrderlyStop`, 4 seeds of 4.
+
 Forgetting can cost the original of a clone its objects, with no order: `OneThatIsLaterBringsNothingBack`. The other choice was to keep every crashed run until `rangewell forget`. Then each crash would need an operator, and 1,024 would overflow the log.
 
 **One guess can cost an answer, as it could before.** A member at whose address another run answers counts towards *closing* a view. The model shows both sides:
@@ -67,6 +69,7 @@ No checker of the simulator changed for this.
 | `ANodeThatRestartsInItsPlaceIsKnownToHaveLostItsReplicas`, now `...HasLostItsReplicasOnceItsLeaseIsOver` | The miss is asked for after 11 s, not 1 s | The lease |
 | `ANodeThatJoinedAfterATakeoverHidesNoMiss` | The holder crashes 11 s before the read, not 1 s, and so before the new node joins | The lease |
 | `AKeyWithNoReplicaLeftCanBePutStraightAfterATakeover`, now `...ALeaseAfterATakeover` | 3.5 s became 14.5 s. It takes 13.1 s | The lease |
+| `OneThatFailsToOpenDelaysNoStartAndCausesNoMissForALease` | After a cold takeover the miss may take 16 s, not 13 s: 4 s to gather nodes, and 11 s | The lease |
 | `MemoryThatHasOutlivedAnotherRunBringsNothingBack`, and the three of `KeepsARemovedObjectOfTheRunBefore` | One tombstone, not none. The latter have two absent runs, not one | The earlier run is absent |
 | `ALedgerThatListsANodeTwiceCostsItNothing` | The absences end after 11 minutes | The same |
 | `ButItStillDoesNotIfTheOriginalsStreamWasReset`, now `SoItDoesIfTheOriginalsStreamWasReset` | Asserts no harm | Fixed |

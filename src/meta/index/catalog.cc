@@ -117,8 +117,9 @@ void Catalog::IssueReceipt(const Entry& entry, const Copy& copy) {
   const NodeInfo& node = services_.roster[copy.node];
   const bool inherited = entry.inherited || entry.term != tenure_.term();
   const bool alive = entry.phase == Entry::kLive && (entry.described || inherited) && !HasExpired(entry);
+  const bool only_on_a_drive = attached(node.id) || node.farewell == NodeInfo::kLeftDisks;
   const bool may_return =
-      attached(node.id) ? tenure_.log().draft().head.has_checkpoint() : tenure_.views().IsWelcome(node.id);
+      only_on_a_drive ? tenure_.log().draft().head.has_checkpoint() : tenure_.views().IsWelcome(node.id);
   if (alive && may_return && copy.state != Copy::kGone && copy.state != Copy::kRelay)
     tenure_.tombstones().receipts().Issue(node, entry.key, entry.version, entry.digest.str());
 }

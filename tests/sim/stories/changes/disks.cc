@@ -769,6 +769,17 @@ TEST_P(Disks, ThoseOfANodeThatIsDownOutlastAnyChangesOfOtherKeys) {
   ExpectServed(*holder);
 }
 
+// The run that had it leaves the log as soon as its successor has listed.
+TEST_P(Disks, SoDoesOneThatIsLeftOutAfterAnOrderlyStop) {
+  BeginWithOneCopy();
+  sim->Stop(*holder);
+  Until([&] { return !holder->running(); });
+  LeaveOut();
+  Overflow();
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+}
+
 TEST_P(Disks, SoDoesOneThatIsLeftOutAndItStaysNamed) {
   BeginWithOneCopy();
   LeaveOut();
@@ -1217,7 +1228,8 @@ TEST_P(Disks, OneThatFailsToOpenDelaysNoStartAndCausesNoMissForALease) {
   for (const node::Holding& held : before) holder->unjudged[held.version] = held.key;
   while (sim->now() < killed + 8s) ASSERT_NE(Read("k", 0, 200ms).status.code(), Code::kMiss);
   EXPECT_TRUE(HasLease(*holder));
-  while (GetParam() % 2 == 0 && Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), killed + 13s);
+  const Duration limit = GetParam() > 2 ? 16s : 13s;  // A cold takeover, and the earlier run's lease.
+  while (GetParam() % 2 == 0 && Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), killed + limit);
   EndSilence();
   holder->media[0].opens = true;
   while (GetParam() % 2 == 1 && sim->now() < killed + 13s) ASSERT_NE(Read("k").status.code(), Code::kMiss);
