@@ -51,6 +51,9 @@ The simulator has an operator (`tests/sim/operator.h`), who knows the truth and 
 The tester was a model that wrote none of this.
 
 - **`recover` with a mistyped `--ledger` stopped all reads.** It made that file, fenced the servers, and waited for them in vain, while the leases that were its proof ran out. It now first writes a *knock*, and fences only once a server has read it.
+- **Leases that ran out while the operator read the plan cost every node its proof.** `recover` wrote the map all the same, and so threw away the roll call that would have proved them. It now writes nothing, and asks to be run again. The audit found this too.
+- A drive that stayed out counted as failing, and the alert's advice was to replace it.
+- Not mended: a pool that has served from a rollback which nobody saw, and then halts, goes on serving reads from it. Stopping the polls would take a second kind of halt in the map.
 - `recover` on a sound ledger said that all was well, while the servers were halted on another.
 
 ## What cannot be won

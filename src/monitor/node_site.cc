@@ -31,7 +31,7 @@ void AddDisk(Metrics& metrics, node::Node& node, const node::StoreStats& store) 
   metrics.Gauge("disk_unlabelled_replicas",
                 "Replicas saved since their drive's last label, which a crash would lose.", disk->unlabelled);
   metrics.Gauge("disk_held_drives", "Drives that do not answer. Their replicas are kept, but not served.",
-                disk->held_drives);
+                disk->silent_drives);
   metrics.Gauge("disk_held_replicas", "The replicas that those drives are known to have.",
                 disk->held_replicas);
   metrics.Counter("disk_demotions_total", "Replicas that left memory and stayed on a drive.",
@@ -176,7 +176,7 @@ Response Ready(const storage::DiskCounters* disk) {
   const auto add = [&](const char* what, uint64_t count) {
     if (count > 0) faults += fmt::format("{}: {}\n", what, count);
   };
-  add("drives that do not answer", disk->held_drives);
+  add("drives that do not answer", disk->silent_drives);
   add("drives that cannot be written", disk->unwritable_drives);
   add("segments with blocks that cannot be written", disk->bad_segments);
   return faults.empty() ? CheckResult("") : Response{.body = "ready, but a disk is failing\n" + faults};

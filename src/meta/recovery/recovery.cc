@@ -87,7 +87,8 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
         fmt::format("Go on only if the meta servers {} are dead.\n", fmt::join(survey.refusing, ", "));
   if (plan.needs_operators_word)
     plan.text +=
-        "The leases have run out, so go on only if no other nodes have served since these last did. If you "
+        "The leases have run out, so go on only if no other nodes have served since these last did, and the "
+        "pool has not been emptied. If you "
         "cannot be sure, add --leases-only.\n";
   if (plan.halted)
     plan.text +=
@@ -122,7 +123,8 @@ void Recovery::AwaitKnock(const std::string& knock, Time until) {
   Surveyor::Options unfenced = servers_;
   unfenced.fence = 0;
   auto surveyed = [this, knock, until](const Result<Survey>& survey) {
-    if (!survey.ok()) return done_(survey.status());
+    const Result<Decision> decision = survey.ok() ? DecideAgain(*survey) : survey.status();
+    if (!decision.ok()) return done_(decision.status());
     if (std::ranges::count(survey->servers, knock, &wire::ServerRoll::knock) > 0) return Fence();
     if (loop_.Now() >= until) {
       return done_({Code::kInvalid,
@@ -141,14 +143,26 @@ void Recovery::Fence() {
   });
 }
 
-// What has lost its proof since the plan, or was not in it, stays out.
-Status Recovery::PrepareGeneration(const Survey& survey) {
-  Result<Decision> decision = Decide(survey, planned_ && planned_->proof.needs_operators_word, guess_);
-  if (!decision.ok()) return decision.status();
+// A stock that has lost its proof since the plan may get another from the next, but only until a map is
+// written.
+Result<Decision> Recovery::DecideAgain(const Survey& survey) const {
+  const Proof& planned = planned_->proof;  // NOLINT(bugprone-unchecked-optional-access): CarryOut has.
+  Result<Decision> decision = Decide(survey, planned.needs_operators_word, guess_);
+  if (!decision.ok()) return decision;
+  const auto was_proved = [&](const Decision::Unproved& each) {
+    return planned.proved.contains(each.stock.name());
+  };
   if (decision->why_halted.empty() || decision->map.generation().number() != servers_.fence ||
-      !survey.refusing.empty())
-    return {Code::kUnavailable,
-            "the pool has changed since the plan was made: run `rangewell recover` again"};
+      !survey.refusing.empty() || std::ranges::any_of(decision->unproved, was_proved))
+    return Status(Code::kUnavailable,
+                  "the pool has changed since the plan was made: run `rangewell recover` again");
+  return decision;
+}
+
+// What was not in the plan stays out, unless it is proved.
+Status Recovery::PrepareGeneration(const Survey& survey) {
+  Result<Decision> decision = DecideAgain(survey);
+  if (!decision.ok()) return decision.status();
   wire::PoolMap& next = next_.emplace(std::move(decision->map));
   next.mutable_generation()->set_id(loop_.Random() | 1);
   Admit(*next.mutable_admissions(), decision->proof.proved);

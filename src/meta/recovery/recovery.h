@@ -54,6 +54,7 @@ class Recovery {
   Result<RecoveryPlan> MakePlan(const Survey& survey);
   void AwaitKnock(const std::string& knock, Time until);
   void Fence();
+  Result<Decision> DecideAgain(const Survey& survey) const;
   Status PrepareGeneration(const Survey& survey);
   void Admit(wire::Admissions& admissions, const std::set<uint64_t>& proved) const;
   void Write(int attempts_left);

@@ -278,11 +278,14 @@ void DiskLabels::TakeBack(Drive& drive) {
 }
 
 void DiskLabels::CountHeld() {
-  uint64_t drives = 0, replicas = 0;
+  uint64_t drives = 0, silent = 0, replicas = 0;
   for (const Drive& drive : drives_) {
-    drives += drive.log->away() && !on_recovered_ ? 1 : 0;
+    const bool away = drive.log->away() && !on_recovered_;
+    drives += away ? 1 : 0;
+    silent += away && (drive.log->recovering() || drive.log->stalled()) ? 1 : 0;
     replicas += drive.held ? drive.held->listings.size() : 0;
   }
+  logs_.front()->counters().silent_drives = silent;
   logs_.front()->counters().held_drives = drives;
   logs_.front()->counters().held_replicas = replicas;
 }

@@ -55,7 +55,8 @@ struct DiskCounters {
   std::atomic<uint64_t> bytes_read = 0;     // The same.
   std::atomic<uint64_t> errors = 0;         // Reads and writes that failed, and reads that failed a check.
   std::atomic<uint64_t> unlabelled = 0;     // Objects that have been saved since their drives' last labels.
-  std::atomic<uint64_t> held_drives = 0;    // Those that do not answer,
+  std::atomic<uint64_t> silent_drives = 0;  // Those that do not answer.
+  std::atomic<uint64_t> held_drives = 0;    // Those and the ones that stay out,
   std::atomic<uint64_t> held_replicas = 0;  // and the replicas that they are known to have.
   std::atomic<uint64_t> unwritable_drives = 0;  // Those that take no objects, or no labels.
   std::atomic<uint64_t> bad_segments = 0;  // Those in which a write has failed since they were last begun.

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import pty
 import re
 import shlex
 import shutil
@@ -27,7 +29,7 @@ from cluster.ledger.mishaps import (
 )
 from cluster.ledger_cells import sqlite_file
 from cluster.workload import Objects, assert_readable, assert_readable_again, await_miss, fill, reading
-from local_pool import DEFAULTS, NATIVE_ENVIRONMENT, PATIENCE, LocalPool, eventually, run_program
+from local_pool import DEFAULTS, NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, LocalPool, eventually, run_program
 
 
 def test_recover_changes_nothing_in_a_sound_pool(start_pool: StartPool) -> None:
@@ -253,6 +255,28 @@ def test_a_roll_call_counts_only_on_the_operators_word(start_pool: StartPool) ->
     cluster.restart(META, NODE)
     eventually(lambda: b"24 replicas" in cluster.recover("--leases-only").stdout)
     assert "no other nodes have served" in cluster.await_recovery()
+    assert_readable(cluster, objects)
+
+
+def test_leases_that_end_while_the_operator_reads_the_plan_cost_no_proof(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    objects = fill(cluster)
+    wipe(cluster)
+    cluster.await_halt()
+    keyboard, terminal = pty.openpty()
+    argv = [PROGRAM, "recover", *cluster.ledger_flags()]
+    with subprocess.Popen(
+        argv, stdin=terminal, stdout=subprocess.PIPE, stderr=terminal, env=NATIVE_ENVIRONMENT
+    ) as run:
+        assert run.stdout is not None and any(b"1 of those nodes are proved" in line for line in run.stdout)
+        cluster.terminate(NODE)  # It keeps its memory, and gives its leases up.
+        cluster.restart(NODE)
+        eventually(lambda: b"leases have run out" in run_program(*argv[1:], stdin=subprocess.DEVNULL).stdout)
+        os.write(keyboard, b"yes\n")
+        assert run.wait(PATIENCE) != DONE
+    os.close(keyboard)
+    os.close(terminal)
+    cluster.await_recovery()
     assert_readable(cluster, objects)
 
 

@@ -211,6 +211,7 @@ TEST_P(EmptyLedger, ANodeThatIsGivenAnotherPoolsIdLeavesItsDiskAsItIs) {
   sim->Start(first());
   sim->RunFor(90s);
   EXPECT_EQ(first().node->store().disk_counters()->held_drives, 1U);
+  EXPECT_EQ(first().node->store().disk_counters()->silent_drives, 0U);
   EXPECT_FALSE(Read("k", 1).ok());
   GetParam() % 2 == 0 ? sim->Stop(first()) : sim->Kill(first());
   sim->RunFor(15s);
