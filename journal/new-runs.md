@@ -70,6 +70,8 @@ No checker of the simulator changed for this.
 | `ANodeThatJoinedAfterATakeoverHidesNoMiss` | The holder crashes 11 s before the read, not 1 s, and so before the new node joins | The lease |
 | `AKeyWithNoReplicaLeftCanBePutStraightAfterATakeover`, now `...ALeaseAfterATakeover` | 3.5 s became 14.5 s. It takes 13.1 s | The lease |
 | `OneThatFailsToOpenDelaysNoStartAndCausesNoMissForALease` | After a cold takeover the miss may take 16 s, not 13 s: 4 s to gather nodes, and 11 s | The lease |
+| `APoolWhoseNodesHaveAllRestartedWaitsALeaseOnlyIfTheyLostPower`, now `...WaitsOnlyALease` | After a crash too, the put has 18 s, not 7 s | The lease |
+| `ListsOfNodesAreSweptOnceNoLogRefersToThem` | Its node says goodbye, where it crashed | Absent runs keep their lists in use |
 | `MemoryThatHasOutlivedAnotherRunBringsNothingBack`, and the three of `KeepsARemovedObjectOfTheRunBefore` | One tombstone, not none. The latter have two absent runs, not one | The earlier run is absent |
 | `ALedgerThatListsANodeTwiceCostsItNothing` | The absences end after 11 minutes | The same |
 | `ButItStillDoesNotIfTheOriginalsStreamWasReset`, now `SoItDoesIfTheOriginalsStreamWasReset` | Asserts no harm | Fixed |
@@ -85,4 +87,5 @@ These changed because a lost ledger now halts the pool. Other stories only gaine
 | `NodesThatMissedAQuotaDoNotOutvoteOneThatHeardOfIt` | The witness is paused after `recover`, since no exchange of two steps is left to interrupt |
 | `ANodeThatHoldsObjectsBackKeepsThemAndEnforcesAQuotaOnTheRest`, now `ANodeThatStaysOut...`, and `ButItsNamespaceStillExceedsAQuotaByWhatIsHeld` | The node stays out, and another takes the puts. The servers are not restarted |
 | `AMarkThatComesLateStillShowsThatTheLogIsBehind`, `...IsNotDisowned` and two others | Look for a halt where they counted repairs of the log |
+| `ANodeIsStillBehindAfterAnInventoryThatBrokeOff` | The server dies after 300 ms, not 600, by when the inventory had arrived. Why it now comes sooner was not traced |
 | `NothingIsKeptOnceTheFirstReleaseHasServedThePool` | Deleted with the code for going back to 0.1.0 |

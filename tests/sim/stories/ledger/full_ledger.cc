@@ -101,7 +101,11 @@ TEST_P(Story, TheLogsOfShardsThatAnEarlierPoolHadAreSwept) {
 TEST_P(Story, ListsOfNodesAreSweptOnceNoLogRefersToThem) {
   Begin();
   Put("k", /*replicas=*/4);
-  for (int i = 0; i < 10; ++i, sim->RunFor(1s)) Restart(sim->nodes()[3]);
+  for (int i = 0; i < 10; ++i, sim->RunFor(1s)) {
+    sim->Stop(sim->nodes()[3]);  // A run that crashed would stay in the logs for ten minutes.
+    Until([&] { return !sim->nodes()[3].running(); });
+    sim->Start(sim->nodes()[3]);
+  }
   Restart(sim->metas()[GetParam() % 2]);
   ASSERT_GT(CellsUnder(*sim, meta::keys::kLists), 10);
   sim->RunFor(80s);

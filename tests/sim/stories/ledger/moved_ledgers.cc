@@ -170,16 +170,15 @@ TEST_P(MovedLedger, ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessT
   EXPECT_TRUE(Put("new", /*replicas=*/5).yes);
 }
 
-// After a loss of power no restart is provable, so the old runs are members that are silent at a cold
-// takeover.
-TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedWaitsALeaseOnlyIfTheyLostPower) {
+// The old runs are members that are silent at a cold takeover.
+TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedWaitsOnlyALease) {
   Begin();
   const bool lose_power = GetParam() % 2 == 0;
   for (Program& meta : sim->metas()) sim->Kill(meta);
   for (Program& node : sim->nodes()) sim->Kill(node, lose_power);
   for (Program& meta : sim->metas()) sim->Start(meta);
   for (Program& node : sim->nodes()) sim->Start(node);
-  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, lose_power ? 7s + kLeaseWait : 7s)).yes);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 7s + kLeaseWait)).yes);
 }
 
 // This cannot be won: the old file is as it was, and its server hears no node that knows of the move.

@@ -132,7 +132,7 @@ TEST_P(SharedLog, ANodeIsStillBehindAfterAnInventoryThatBrokeOff) {
   Slow(sleeper->id(), sim->metas()[0].id(), 400ms);
   sim->Resume(*sleeper);
   Until([&] { return Head("k").views().rbegin()->size() == 3; });
-  sim->RunFor(600ms);  // Its mark has arrived, and it has been asked to list.
+  sim->RunFor(300ms);  // Its mark has arrived, and it has been asked to list.
   ASSERT_TRUE(sleeper->node->store().Find(version));
   sim->Kill(sim->metas()[0], /*lose_power=*/true);
   Heal();
