@@ -166,6 +166,11 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
 }
 
+bool Catalog::IsThereToRemove(const Entry& entry) const {
+  return entry.phase != Entry::kRetiring && !HasExpired(entry) &&
+         entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) > 0;
+}
+
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;

@@ -67,6 +67,9 @@ class Catalog {
     return origin.expires_ms != 0 && UnixMillis() >= origin.expires_ms;
   }
   Standing StandingOf(const Entry& entry) const;
+  // Whether ending it removes an object. One whose holders are all away is a miss, but would return with
+  // them.
+  bool IsThereToRemove(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
   Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.
   // As UnheardOf, for a change, which also passes by the disks that may name an earlier version.

@@ -66,7 +66,7 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
   if (job.stage == Job::kDone)
     return Answer(jobs_.extract(running).mapped(), wire::ResponseMessage(wire::OK));
   if (job.answer_timer->pending()) return;
-  job.answer_timer->Set(services_.loop.Now() + kAnswerWithin, [&job] {
+  job.answer_timer->Set(services_.loop.Now() + kAnswerWithin, [this, &job] {
     Answer(job, wire::ResponseMessage(wire::QUEUED,
                                       job.removed > 0 ? "" : "it waits for a node or for the ledger"));
   });
@@ -99,7 +99,7 @@ void Clears::Count(Job& job) {
     if (left == 0) return StepSoon(job);
     job.passed = entry->key;
     const bool ends = entry->key.starts_with(job.prefix) && IsOlder(*entry, job.before);
-    job.to_remove += ends && catalog_.StandingOf(*entry) == Catalog::Standing::kReadable ? 1 : 0;
+    job.to_remove += ends && catalog_.IsThereToRemove(*entry) ? 1 : 0;
   }
   job.passed.reset();
   if (job.to_remove == 0) return BeginRemoving(job);
@@ -121,7 +121,7 @@ bool Clears::Pass(Job& job, Entry& entry) {
   if (!older) return entry.Count(Copy::kAway) == 0 || !catalog_.UnheardOf(&entry).leased;
   if (entry.phase < Entry::kLive) return false;
 
-  const bool existed = catalog_.StandingOf(entry) == Catalog::Standing::kReadable;
+  const bool existed = catalog_.IsThereToRemove(entry);
   ++job.retiring;
   retirements_.Retire(entry, job.prefix, job.before, [this, &job, existed] {
     job.removed += existed ? 1 : 0;
@@ -130,7 +130,6 @@ bool Clears::Pass(Job& job, Entry& entry) {
   return true;
 }
 
-// The standby hears first, or else after a takeover it would list what is gone.
 void Clears::Finish(Job& job) {
   auto answer = lifetime_.Guard([this, prefix = job.prefix] {
     Job& done = jobs_.at(prefix);
@@ -138,17 +137,16 @@ void Clears::Finish(Job& job) {
     done.stage = Job::kDone;
     done.step_timer->Set(services_.loop.Now() + kAwaitCallerFor, [this, prefix] { jobs_.erase(prefix); });
   });
-  catalog_.tenure().tombstones().Add(
-      job.prefix, job.before, /*of_put=*/false,
-      lifetime_.Guard([this, answer] { services_.feed.WhenMirrored(catalog_.shard(), answer); }));
+  catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, std::move(answer));
 }
 
+// The standby hears first, or else after a takeover it would list what is gone, and count it again.
 void Clears::Answer(Job& job, wire::Message answer) {
   for (const Respond& respond : std::exchange(job.waiting, {})) {
     job.to_remove -= std::min(job.to_remove, job.removed);
     answer.mutable_response()->set_to_remove(job.to_remove);
     answer.mutable_response()->set_removed(std::exchange(job.removed, 0));
-    respond(answer);
+    services_.feed.WhenMirrored(catalog_.shard(), [respond, answer] { respond(answer); });
   }
 }
 

@@ -46,7 +46,7 @@ class Clears {
   void BeginRemoving(Job& job);
   bool Pass(Job& job, Entry& entry);
   void Finish(Job& job);
-  static void Answer(Job& job, wire::Message answer);
+  void Answer(Job& job, wire::Message answer);
 
   Catalog& catalog_;
   Retirements& retirements_;

@@ -32,9 +32,8 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
   } else if (entry == nullptr) {
     if (unheard.awaited) return wait();
   } else if (entry->phase == Entry::kLive) {
-    const Catalog::Standing standing = catalog_.StandingOf(*entry);
-    if (standing == Catalog::Standing::kUnknown) return wait();
-    if (standing == Catalog::Standing::kReadable) {
+    if (catalog_.StandingOf(*entry) == Catalog::Standing::kUnknown) return wait();
+    if (catalog_.IsThereToRemove(*entry)) {
       wire::Message found = wire::ResponseMessage(wire::EXISTS);
       wire::SetVersion(found.mutable_response()->mutable_version(), entry->version);
       wire::SetStamp(found.mutable_response()->mutable_found_at(), before);
@@ -42,7 +41,8 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
     }
   }
 
-  // A version that is lost is not there for this caller to remove, but it must not come back either.
+  // A version that is not there for this caller to remove may be on a disk or an unknown node, and must not
+  // come back either.
   io::Callback done = [this, respond, answer = remove.has_version() ? wire::OK : wire::MISS] {
     // The standby hears first, or else after a takeover another remove could find the version too.
     services_.feed.WhenMirrored(catalog_.shard(),

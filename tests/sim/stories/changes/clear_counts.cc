@@ -49,8 +49,8 @@ TEST_P(ClearCount, IsWholeThoughAServerDies) {
   ExpectAllCounted(clear);
 }
 
-// A known issue.
-TEST_P(ClearCount, IsStillTooHighIfObjectsWentInAnotherWayWhileItWasInterrupted) {
+// Two removes that run together can both say true, and so can a remove beside a clear.
+TEST_P(ClearCount, MayIncludeAnObjectThatIsRemovedMeanwhileButNoneThatItNeverFound) {
   int64_t counted = 0;
   for (int round = 0; round < 10 && counted <= kKeys; ++round) {
     if (round > 0) Fill();
@@ -64,9 +64,32 @@ TEST_P(ClearCount, IsStillTooHighIfObjectsWentInAnotherWayWhileItWasInterrupted)
     Heal();
     sim->AwaitCalls();
     EXPECT_CODE(clear, kOk);
+    EXPECT_LE(clear.cleared, kKeys);
     counted = static_cast<int64_t>(clear.cleared) + std::ranges::count(removes, true, &Call::yes);
   }
   EXPECT_GT(counted, kKeys);
+}
+
+// The heir's mirror still has objects that the owner has removed.
+TEST_P(Story, AClearCountsNoObjectTwiceThoughAnOwnerDiesAheadOfItsStandby) {
+  constexpr int kKeys = 400;
+  Begin({.nodes = 3, .shards = 1});
+  for (int i = 0; i < kKeys; ++i) sim->Put(0, std::to_string(i), 100, 30s);
+  sim->AwaitCalls();
+  sim->RunFor(1s);
+  Program &owner = Owner("0"), &standby = Standby("0");
+  for (const Program& node : sim->nodes()) {
+    for (const Program& meta : sim->metas())
+      sim->network().Add({meta.id(), node.id(), 50ms, /*steady=*/true});
+  }
+  const Call& clear = sim->Clear(0, 60s);
+  Until([&] { return Total(&meta::Stats::retirements) > 0; });
+  Slow(owner.id(), standby.id(), kForever);
+  sim->RunFor(500ms);
+  ASSERT_FALSE(clear.ended());
+  sim->Kill(owner, /*lose_power=*/true);
+  EXPECT_CODE(sim->Await(clear), kOk);
+  EXPECT_EQ(clear.cleared, kKeys);
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatTheNewOwnerHasNeverHeardOf) {
 }
 
 // Under the same owner, after a warm takeover and after a cold one.
-TEST_P(Takeover, ARemoveSaysFalseOfASilentHoldersObjectOnlyIfAStatAndAListingLackItToo) {
+TEST_P(Takeover, ARemoveSaysFalseOfASilentHoldersObjectOnlyIfItsOwnerNeverKnewIt) {
   for (const Duration silence : {0s, 8s, 30s}) {
     Begin({.shards = 1});
     for (const char* key : {"k", "twin"}) Put(key, /*replicas=*/1);
@@ -126,8 +126,9 @@ TEST_P(Takeover, ARemoveSaysFalseOfASilentHoldersObjectOnlyIfAStatAndAListingLac
     sim->RunFor(silence);
     const Call& remove = Remove("k");
     EXPECT_CODE(remove, kOk);
-    EXPECT_EQ(remove.yes, !cold && silence < kLease);
-    if (!remove.yes) {
+    EXPECT_EQ(remove.yes, !cold);
+    EXPECT_FALSE(Remove("k").yes);
+    if (cold || silence > kLease) {
       EXPECT_CODE(sim->Await(sim->Stat(1, "twin", 100ms)), kMiss);
       const Call& list = sim->Await(sim->List(1, 100ms));
       EXPECT_TRUE(list.ok() && list.listed.empty()) << list.ToString();
