@@ -104,8 +104,9 @@ struct Entry {
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;
   Phase phase = kLive;
-  bool inherited = false;  // It was put under an earlier owner.
-  bool was_lost = false;   // When it began to retire.
+  bool inherited = false;       // It was put under an earlier owner.
+  bool was_lost : 1 = false;    // When it began to retire.
+  bool unfinished : 1 = false;  // Its writer was last told that replicas are missing, and will be back.
   bool manifest_asked = false;
   bool seen_together = false;  // This owner knows that all its replicas have existed at one time.
   bool described = false;      // Its origin, size and replica set are known, from its put or from a holder.

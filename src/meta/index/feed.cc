@@ -21,6 +21,10 @@ void DescribeEntry(const Entry& entry, wire::Changes::Change& message) {
   wire::SetVersion(message.mutable_version(), entry.version);
   message.set_digest(entry.digest.str());
   message.set_expires_ms(entry.origin.expires_ms);
+  if (entry.unfinished && entry.phase == Entry::kLive) {
+    wire::SetOrigin(message.mutable_unfinished(), entry.origin);
+    message.set_size(entry.size);
+  }
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kGone) continue;
     message.add_nodes(copy.node);

@@ -71,8 +71,9 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   }
   const Version in_doubt = wire::VersionOf(place.in_doubt());
   Entry* own = place.has_in_doubt() ? catalog_.Find(place.key(), in_doubt) : nullptr;
-  if (own != nullptr && own->phase == Entry::kLive && own->described) {
+  if (own != nullptr && CanMakeGood(*own)) {
     wire::Message answer = PlaceMissing(*own, place, writer_host);
+    SetUnfinished(*own, !answer.response().complete());
     if (!answer.response().complete() || !IsOnlyPrepared(own->origin.expires_ms)) return answer;
     return wire::ResponseMessage(
         wire::UNAVAILABLE,
@@ -358,7 +359,7 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
   reconciler_.Review(*entry);
   if (!committed || AttachmentsOf(put->holders) != put->attachments ||
       std::ranges::any_of(entry->copies, &Copy::failed))
-    return put->respond(Exists(entry->version));  // The writer then makes good what is missing.
+    return AskToMakeGood(*entry, put->respond);
   entry->seen_together = true;
   reconciler_.spares().Published(*entry, put->writer_host);
   put->respond(wire::ResponseMessage(wire::OK));

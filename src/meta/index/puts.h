@@ -94,6 +94,9 @@ class Puts {
   void Abort(const Put& put);
 
   // See puts_in_doubt.cc.
+  void AskToMakeGood(Entry& entry, const Respond& respond);
+  void SetUnfinished(Entry& entry, bool unfinished);
+  bool CanMakeGood(Entry& entry) const;
   wire::Message PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host);
   void AddReplicas(const wire::Commit& commit, const Respond& respond);
   std::optional<wire::Message> ObstacleToDating(const Entry& entry, const Undated& undated) const;

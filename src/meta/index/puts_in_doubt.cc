@@ -6,6 +6,28 @@
 
 namespace rangewell::meta {
 
+// The standby hears first, since the shard may be handed over as soon as its commits are answered.
+void Puts::AskToMakeGood(Entry& entry, const Respond& respond) {
+  SetUnfinished(entry, true);
+  services_.feed.WhenMirrored(catalog_.shard(),
+                              [respond, version = entry.version] { respond(Exists(version)); });
+}
+
+void Puts::SetUnfinished(Entry& entry, bool unfinished) {
+  if (entry.unfinished == unfinished) return;
+  entry.unfinished = unfinished;
+  services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
+  reconciler_.Review(entry);
+}
+
+// A mirror's entry is described by its holders. If none is left, what the last owner passed on is enough. No
+// remove can have returned since, or the mirror would lack the entry.
+bool Puts::CanMakeGood(Entry& entry) const {
+  if (entry.phase != Entry::kLive) return false;
+  entry.described |= entry.unfinished && catalog_.StandingOf(entry) == Catalog::Standing::kLost;
+  return entry.described;
+}
+
 // The nodes that are up, and have a replica or are making one.
 std::vector<NodeInfo*> Puts::Present(const Entry& entry) const {
   std::vector<NodeInfo*> present;
@@ -25,6 +47,7 @@ bool Puts::HasPartIn(const Entry& entry, NodeId node) {
 // So the holders are asked again, and the writer comes back for the answer. What is shed or evicted after
 // that is not missed, just as after any other put.
 bool Puts::IsComplete(Entry& entry) {
+  if (entry.seen_together && entry.wanted() == 0) return true;
   const std::vector<NodeInfo*> holders = catalog_.Holders(entry);
   if (holders.empty() || !holders.front()->up()) return false;
   const size_t domains = CountDomains(holders);

@@ -168,13 +168,16 @@ bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index
     return false;
 
   Entry* entry = index.Find(change.key());
-  if (change.nodes().empty()) {
+  if (change.nodes().empty() && !change.has_unfinished()) {
     if (entry != nullptr) index.Erase(*entry);
     return true;
   }
   if (entry == nullptr) entry = &index.Add(change.key());
   entry->version = wire::VersionOf(change.version());
   entry->digest = change.digest();
+  entry->unfinished = change.has_unfinished();
+  entry->size = change.size();
+  entry->origin = wire::OriginOf(change.unfinished());
   entry->origin.expires_ms = change.expires_ms();
   entry->copies.clear();
   for (int i = 0; i < change.nodes_size(); ++i) {

@@ -14,7 +14,7 @@ constexpr int kReviewsPerTurn = 64;
 constexpr Duration kRetryCongestedAfter = 100ms;
 constexpr Duration kRetriesApart = 5ms;
 constexpr Duration kLongestRetryRound = 5s;
-// For this long after a put's commit, its writer may still ask what became of it.
+// For this long after a put's commit, or a takeover, its writer may still ask what became of it.
 constexpr Duration kWriterMayAskFor = 1min;
 constexpr size_t kEvictionsRemembered = 256;
 
@@ -276,9 +276,9 @@ void Reconciler::TidyAway(Entry& entry) {
 // A writer that finds no trace of its version must fear a remove, and give up. So the entry of an unfinished
 // put waits to be made good. A remove, a clear or another put still ends it at once.
 void Reconciler::Forget(Entry& entry) {
-  const Time until = entry.last_used + kWriterMayAskFor;
-  if (entry.described && !entry.inherited && services_.loop.Now() < until) {
-    if (!entry.seen_together && !catalog_.HasExpired(entry)) {
+  const Time until = std::max(entry.last_used, catalog_.taken_over()) + kWriterMayAskFor;
+  if (services_.loop.Now() < until) {
+    if (entry.unfinished && !catalog_.HasExpired(entry)) {
       catalog_.KeepManifest(entry, "");
       return Review(entry, until);
     }

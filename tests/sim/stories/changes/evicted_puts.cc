@@ -39,6 +39,25 @@ class EvictedPut : public Story {
     return put;
   }
 
+  // Its writer is paused, and has yet to hear that it must make the replicas good.
+  const Call& EvictAndPauseTheWriter() {
+    const Call& put = EvictDuringCommit();
+    sim->Pause(Client(0));
+    Heal();
+    sim->RunFor(1s);
+    return put;
+  }
+
+  // The standby takes over, and the old owner comes back as the next standby, or to take the shard again.
+  void ChangeOwner(bool by_crash) {
+    Program& owner = Owner("k");
+    by_crash ? sim->Kill(owner) : sim->Leave(owner);
+    Until([&] { return !owner.running() && sim->Map().members_size() == 1; });
+    sim->RunFor(1s);
+    sim->Start(owner);
+    sim->RunFor(4s);
+  }
+
   int rivals_ = 0;
 };
 
@@ -53,8 +72,52 @@ TEST_P(EvictedPut, IsMadeGoodAfterASlowCommit) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
-// A known issue. To the next owner it looks as if it had been read and removed.
-TEST_P(EvictedPut, StillGivesUpIfItsShardChangesHands) {
+TEST_P(EvictedPut, IsMadeGoodThoughItsShardChangesHands) {
+  const Call& put = EvictAndPauseTheWriter();
+  ChangeOwner(/*by_crash=*/GetParam() % 2 == 0);
+  sim->Resume(Client(0));
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+  EXPECT_EQ(sim->truth().TenuresOf("k").size(), 1U);
+  EXPECT_EQ(Holders("k").size(), 2U);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(EvictedPut, IsMadeGoodThoughItsOwnerLeavesAsItAnswers) {
+  const Call& put = EvictDuringCommit();
+  sim->Pause(Client(0));
+  Heal();
+  ChangeOwner(/*by_crash=*/false);
+  sim->Resume(Client(0));
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+}
+
+TEST_P(EvictedPut, IsMadeGoodThoughItIsEvictedAgainAndItsShardChangesHands) {
+  const Call& put = EvictDuringCommit();
+  Heal();
+  Until([&] { return !Holders("k").empty(); });
+  sim->Pause(Client(0));
+  sim->RunFor(100ms);
+  if (GetParam() % 2 == 0) Evict();
+  ChangeOwner(/*by_crash=*/false);
+  if (GetParam() % 2 == 1) Evict();
+  sim->RunFor(1s);
+  sim->Resume(Client(0));
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+}
+
+TEST_P(EvictedPut, DoesNotUndoARemoveOrAClearUnderEitherOwner) {
+  const Call& put = EvictAndPauseTheWriter();
+  const bool under_the_first = GetParam() > 4;
+  if (!under_the_first) ChangeOwner(/*by_crash=*/true);
+  EXPECT_CODE(sim->Await(GetParam() % 2 == 0 ? sim->Remove(1, "k") : sim->Clear(1)), kOk);
+  if (under_the_first) ChangeOwner(/*by_crash=*/true);
+  sim->Resume(Client(0));
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+  EXPECT_CODE(Read("k", 1), kMiss);
+}
+
+// A known issue. To an owner without a mirror it looks as if it had been read and removed.
+TEST_P(EvictedPut, StillGivesUpIfItsOwnerAndItsStandbyBothFail) {
   const Call& put = EvictDuringCommit();
   RestartMetas();
   Heal();
