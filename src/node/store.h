@@ -230,6 +230,7 @@ class Store {
   Room room();
   bool OfferForRepair(const Version& repaired,
                       uint64_t bytes);  // Says whether there are answers or saves to wait for.
+  void EndOffersForRepair();  // The spares that were offered for it then stay, whatever their keepers say.
 
   // Evicts a namespace's replicas while that takes its bytes no further than `gone`, and gives nothing if it
   // must be called again to finish. `on_quota_step` is called when the bytes that it gives have changed by
@@ -411,8 +412,9 @@ class Store {
   storage::Allowance allowance_;
   const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
-  storage::AgeOrder yielding_;  // It also has some that have since lost their copies on a drive.
-  storage::AgeOrder copies_;    // All in memory that are not charged in full.
+  std::optional<Version> offering_for_;  // The repair that is under way, once it has needed room.
+  storage::AgeOrder yielding_;           // It also has some that have since lost their copies on a drive.
+  storage::AgeOrder copies_;             // All in memory that are not charged in full.
   storage::AgeOrder waived_;
   storage::AgeOrder back_in_memory_;  // Those in the policy that a drive has too.
   std::map<uint64_t, Quota> quotas_;  // By mark.

@@ -173,6 +173,10 @@ Room Store::room() {
 bool Store::OfferForRepair(const Version& repaired, uint64_t bytes) {
   const Room before = room();
   if (before.free >= bytes || before.with_spares < bytes) return false;
+  {
+    std::lock_guard lock(mutex_);
+    offering_for_ = repaired;
+  }
   const Arrival arrival{repaired, Arrival::kRepair};
   const bool saving = disk_ && disk_->SaveAhead(arrival, arena_->PagesFor(bytes), kForCopy);
   return OfferOldSparesUntil(

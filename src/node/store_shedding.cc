@@ -90,8 +90,7 @@ void Store::Shed(const std::string& address, const std::set<Version>& kept, Time
     const auto asked = spares_.NextAsked(address);
     if (!asked) return;
     const auto& [spare, cause] = *asked;
-    const bool needed =
-        cause && (cause->cause != Arrival::kRepair || FindPublished(cause->version) == nullptr);
+    const bool needed = cause && (cause->cause != Arrival::kRepair || cause->version == offering_for_);
     if (!kept.contains(spare.version) || hooks_.now() >= good_until) {
       spares_.Doubt(spare);
     } else if (!needed || memory_.IsPinned(spare)) {
@@ -101,6 +100,11 @@ void Store::Shed(const std::string& address, const std::set<Version>& kept, Time
       Lose(spare, ReplicaEvent::kShed, *cause);
     }
   }
+}
+
+void Store::EndOffersForRepair() {
+  std::lock_guard lock(mutex_);
+  offering_for_.reset();
 }
 
 void Store::NoteSilence(const std::string& address) {

@@ -183,6 +183,7 @@ void Repairer::Finish(wire::Answer outcome) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
+  store_.EndOffersForRepair();
   copy_.reset();
   next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
   job.done(outcome);

@@ -53,6 +53,35 @@ TEST_P(Story, RepairsInAFullPoolWaitForRoom) {
   EXPECT_EQ(KeysHeld(*sim), survivors);
 }
 
+// The nearest keeper answers before the remove, and the others after it.
+TEST_P(Story, ARepairThatHasBeenCalledOffTakesNoMoreSpares) {
+  Begin({.nodes = 5, .node_memory = kSmallNode});
+  for (int i = 0; i < 520; ++i) sim->Await(sim->Put(0, std::to_string(i), 20'000, 30s));
+  sim->Await(sim->Put(0, "k", 1'000'000, 30s));
+  sim->RunFor(2s);
+  const Version version = Latest("k").version;
+  int taken = 0;
+  const auto check = sim->on_replica;
+  sim->on_replica = [&](Program& node, const node::ReplicaEvent& event) {
+    taken += event.kind == node::ReplicaEvent::kShed && event.arrival.version == version ? 1 : 0;
+    check(node, event);
+  };
+  Program& dead = *Holders("k")[0];
+  sim->Kill(dead);
+  Duration delay = 0s;
+  for (const Program& keeper : sim->nodes()) {
+    delay += 15ms;
+    for (const Program& asker : sim->nodes()) sim->network().Add({keeper.id(), asker.id(), delay, true});
+  }
+  Until([&] { return taken > 0; });
+  sim->Remove(0, "k");
+  sim->RunFor(10ms);
+  const int before = taken;
+  sim->RunFor(2s);
+  EXPECT_EQ(taken, before);
+  sim->on_replica = check;
+}
+
 TEST_P(Story, ARepairThatWaitsIsMadeWhenRemovesLeaveRoom) {
   Begin({.shedding = false, .node_memory = kSmallNode});
   Fill(*sim, 3 * kPerNode);
