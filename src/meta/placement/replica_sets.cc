@@ -128,9 +128,11 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
     return;
   // A draining node counts only if it has the last replica, which the drain must then move.
   if (!holder.stays() && !members.empty()) return;
-  // A member that was away may have come back to find that its domain has another.
+  // A domain has one place. A member that is away gives it up to the holder, which may be its own next run.
+  // One that was away may have come back to find that its domain has another.
   const auto needed = [&](const Incarnation& member) {
-    if (MayBeBackSoon(member)) return true;
+    if (MayBeBackSoon(member))
+      return roster_.FindIncarnation(member)->heartbeat.domain() != holder.heartbeat.domain();
     return sound(member) && std::none_of(std::as_const(members).data(), &member,
                                          in_domain_of(*roster_.FindIncarnation(member)));
   };

@@ -25,6 +25,7 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       term_(saved.term()),
       claimed_until_(Duration(saved.claimed_until_ns())),
       listed_(saved.listed()),
+      new_run_(saved.new_run()),
       emptied_in_(damaged ? epoch_ : saved.emptied_in()),
       synced_(wire::StampOf(saved.synced())),
       last_lease_(wire::StampOf(saved.last_lease())),
@@ -42,6 +43,7 @@ kept::Shard ShardState::Save() const {
   saved.set_term(term_);
   saved.set_claimed_until_ns(claimed_until_.time_since_epoch().count());
   saved.set_listed(listed_);
+  saved.set_new_run(new_run_);
   saved.set_emptied_in(emptied_in_);
   wire::SetStamp(saved.mutable_synced(), synced_);
   wire::SetStamp(saved.mutable_last_lease(), last_lease_);
@@ -185,11 +187,12 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
 
 bool ShardState::BeginInventory(const wire::ShardNews& news, Time now) {
   was_away_ = std::exchange(listed_, true) && now >= lease_ends();
+  const bool new_run = std::exchange(new_run_, false);
   const auto catch_up = [&](Stamp& synced, Stamp base) {
     const bool behind = was_away_ && synced < base;
     if (!behind || !news.takes_receipts())
       synced = std::max(synced, base);  // Or it stays behind, until a lease.
-    if (behind) emptied_in_ = epoch_;
+    if (behind && !new_run) emptied_in_ = epoch_;
     return behind;
   };
   const bool missed_changes = catch_up(synced_, wire::StampOf(news.list_from()));

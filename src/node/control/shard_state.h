@@ -68,7 +68,8 @@ class ShardState {
   uint64_t term_ = 0;
   uint64_t claimant_ = 0;
   Time claimed_until_ = kLongAgo;
-  bool listed_ = false;  // Until then no owner has given it anything.
+  bool listed_ = false;   // Until then no owner has given it anything.
+  bool new_run_ = false;  // No replica set names this run yet, so none can miss what it drops.
   uint64_t emptied_in_ = 0;
   Stamp synced_;
   Stamp last_lease_;        // The same, but it is never raised to a base.

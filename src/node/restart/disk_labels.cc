@@ -149,6 +149,7 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Allegiance& pool, i
       Merge(shard, found.control.shards(i));
     }
     *shard.mutable_last_lease() = shard.synced();
+    shard.set_new_run(true);
   }
   return stand_ins_.HandOver(inherited) || !taken_.empty() ? std::optional(inherited) : std::nullopt;
 }

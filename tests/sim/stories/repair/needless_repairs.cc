@@ -16,13 +16,14 @@ class NoRepair : public Story {
   }
 
   // Leaves "k" on two nodes, and on the first one only on its disk.
-  void BeginWithAReplicaOnDisk() {
-    Begin({.nodes = 2, .shedding = false, .shards = 1, .node_memory = 2 << 20, .drives = 1});
+  void BeginWithAReplicaOnDisk(int nodes = 2) {
+    Begin({.nodes = nodes, .shedding = false, .shards = 1, .node_memory = 2 << 20, .drives = 1});
     for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
     Put("k");
-    for (int i = 0; sim->nodes()[0].node->store().Peek(Latest("k").version); ++i, sim->RunFor(100ms)) {
+    const std::vector<Program*> holders = Holders("k");
+    for (int i = 0; holders.at(0)->node->store().Peek(Latest("k").version); ++i, sim->RunFor(100ms)) {
       ASSERT_LT(i, 100);
-      sim->nodes()[1].node->store().NoteUseElsewhere(Latest("k").version, 0, /*followers=*/0);
+      holders.at(1)->node->store().NoteUseElsewhere(Latest("k").version, 0, /*followers=*/0);
       Put("other " + std::to_string(i));
     }
   }
@@ -214,6 +215,42 @@ TEST_P(NoRepair, ButThereStillIsOneAfterACrashOfThatNode) {
   for (Program& node : sim->nodes()) Restart(node);
   sim->RunFor(30s);
   EXPECT_TRUE(repaired.contains(Latest("k").version));
+}
+
+// The disk's set names the run that lost power, which could be back at any moment for all the owner knows.
+TEST_P(NoRepair, ForAnEvictionThatANewOwnerSeesJustAfterTheOtherHolderHasLostPower) {
+  BeginWithAReplicaOnDisk(/*nodes=*/3);
+  Program& holder = *Holders("k").at(0);
+  Evict(*Holders("k").at(1));
+  ASSERT_EQ(Holders("k").size(), 1U);
+  sim->RunFor(7s);
+  sim->Kill(Owner("k"));
+  sim->RunFor(1500ms);
+  sim->Kill(holder, /*lose_power=*/true);
+  sim->RunFor(2s);
+  sim->Start(holder);
+  ExpectNoMoreRepairs();
+  EXPECT_EQ(Holders("k").size(), 1U);
+}
+
+// What that node dropped was never of this run, so no replica set has missed it.
+TEST_P(NoRepair, ForAnEvictionInATakeoverByANodeThatHadStartedFromAnOldDisk) {
+  BeginWithAReplicaOnDisk();
+  Program& evicting = sim->nodes()[0];
+  sim->RunFor(7s);
+  const auto old_disk = evicting.media;
+  for (int i = 0; i < 3; ++i, sim->RunFor(30s)) Put("changing"), Remove("changing");
+  sim->Kill(evicting);
+  evicting.media = old_disk;
+  sim->Start(evicting);
+  sim->RunFor(20s);
+  Put("new");
+  sim->RunFor(1s);
+  sim->Kill(Owner("new"));
+  Evict(evicting);
+  ASSERT_EQ(Holders("new").size(), 1U);
+  sim->RunFor(20s);
+  EXPECT_FALSE(repaired.contains(Latest("new").version));
 }
 
 TEST_P(NoRepair, NorDoesAReplicaReturnThatWasFoundDamagedAfterItsDisksLastLabel) {
