@@ -68,6 +68,8 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
 
 Node::~Node() = default;
 
+bool Node::IsVacating(const Version& version) const { return owner_links_->repairer().IsVacating(version); }
+
 void Node::SayGoodbye() {
   const bool has_held = store_.disk_counters() != nullptr && store_.disk_counters()->held_drives > 0;
   owner_links_->Stop(store_.stats().disk_replicas > 0 || has_held ? OwnerLinks::Farewell::kLeavingDisks

@@ -42,6 +42,7 @@ class Node {
   void CloseDisks(std::function<void(bool)> done);
   // After SayRestarting and CloseDisks, once its loops have stopped for good. It is then empty.
   Result<KeptMemory> Save();
+  bool IsVacating(const Version& version) const;  // On the first loop. As in Repairer.
 
   // These may be used from any thread.
   const std::string& address() const { return address_; }

@@ -50,6 +50,7 @@ class OwnerLinks {
   RelayPuller& relay_puller() { return relay_puller_; }
   Trimmer& trimmer() { return trimmer_; }
   Shedder& shedder() { return shedder_; }
+  const Repairer& repairer() const { return repairer_; }
 
  private:
   struct Link {

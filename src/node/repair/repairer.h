@@ -36,6 +36,11 @@ class Repairer final : transfer::Download::Observer {
 
   void Cancel(const std::function<bool(const Job&)>& matches, wire::Answer outcome = wire::RETRY);
 
+  // Whether it is asking the other holders, and will drop the replica here if they all have theirs.
+  bool IsVacating(const Version& version) const {
+    return copy_ && copy_->roll_call && jobs_.front().version == version;
+  }
+
   // Some spares have been shed, or will not be. A copy may be waiting for their memory.
   void OffersEnded();
 

@@ -11,8 +11,6 @@ bool IsAmong(const std::deque<Program>& group, Place place) {
 
 Deliveries::Deliveries(Pool& pool) {
   pool.network().on_read = [this, &pool](const Network::Read& read) {
-    if (IsAmong(pool.metas(), read.from) && IsAmong(pool.nodes(), read.to))
-      latest_[read.to.id] = {read.from.id, read.first_written};
     if (IsAmong(pool.nodes(), read.from) && IsAmong(pool.metas(), read.to) && read.complete_up_to)
       to_metas_[{read.from.id, read.to.id}].push_back({*read.complete_up_to, pool.now()});
   };

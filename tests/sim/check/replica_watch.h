@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "check/deliveries.h"
 #include "check/violations.h"
 #include "pool.h"
 
@@ -16,8 +15,7 @@ inline constexpr Duration kRollCall = 530ms;
 
 class ReplicaWatch {
  public:
-  ReplicaWatch(Pool& pool, Deliveries& deliveries, Violations& violations)
-      : pool_(pool), deliveries_(deliveries), violations_(violations) {}
+  ReplicaWatch(Pool& pool, Violations& violations) : pool_(pool), violations_(violations) {}
 
   // A version may have spares if the pool sheds, and its put left the number of replicas to the pool.
   void Committed(const Version& version, bool may_have_spares) {
@@ -35,16 +33,16 @@ class ReplicaWatch {
     return versions_[version].given_up_by.contains(node.id());
   }
   uint32_t Evictions(const Version& version) { return versions_[version].evictions; }  // Sheds included.
-  // Whether `node` found its replica damaged during the drain of `dropper`, and the news had not reached the
-  // meta server when it ordered `dropper` to drop its own.
+  // Whether `node` found its replica damaged during the roll call on which `dropper` dropped its own.
   bool DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version);
 
  private:
   struct Replicas {
     std::map<int, Program*> holders;
     std::set<int> given_up_by;
-    std::map<int, Instant> found_damaged;  // By node, until it has the version again.
-    std::map<int, Deliveries::Write> drop_orders;
+    // By the node that found damage, until it has the version again, and then by the node that was asking.
+    std::map<int, std::map<int, Instant>> damaged_in_roll_calls;
+    std::map<int, Instant> dropped;
     bool may_have_spares = true;  // It stays so for a hostile tenant's objects, whose puts are not followed.
     uint32_t evictions = 0;
     // Other than by shedding. It may have been the keeper, just after it had answered.
@@ -52,7 +50,6 @@ class ReplicaWatch {
   };
 
   Pool& pool_;
-  Deliveries& deliveries_;
   Violations& violations_;
   std::map<Version, Replicas> versions_;
 };

@@ -111,7 +111,6 @@ class Network {
   // Sees every read from a socket.
   struct Read {
     Place from, to;
-    Instant first_written;                  // When the first of these bytes was written.
     std::optional<Instant> complete_up_to;  // The time of the last write that they complete, if any.
   };
   std::function<void(const Read&)> on_read = [](const Read&) {};

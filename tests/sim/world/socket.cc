@@ -112,7 +112,7 @@ io::Moved Socket::Read(std::span<const iovec> into) {
   if (2 * (read_ - inbox_start_) >= inbox_.size())
     inbox_.erase(0, read_ - std::exchange(inbox_start_, read_));
   if (inbox_.empty() && inbox_.capacity() > kLargestIdleInbox) inbox_.shrink_to_fit();
-  Network::Read read{peer_place_, place(), unread_writes_.front().second};
+  Network::Read read{peer_place_, place(), std::nullopt};
   for (; !unread_writes_.empty() && unread_writes_.front().first <= read_; unread_writes_.pop_front())
     read.complete_up_to = unread_writes_.front().second;
   network_.on_read(read);
