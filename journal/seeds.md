@@ -221,3 +221,26 @@ Of 150,000 new seeds, 14 failed. The first two kinds ran on `de5b5fa6`, and the 
 | 763497 | A drop for no reason | A drained node dropped its replica 21 ms after another holder found damage. Two sound replicas stayed. It looks like the checker's false alarm in 25610255 |
 | 756831, 757028, 767659, 10758998, 40740816, 40743727 | A put gave up after the faults | Not traced. Their messages are those of [known issues](bugs/aborted-put-gives-up.md) |
 | 10747654, 10771474, 20742546, 25740109, 40744721 | A needless repair | Not traced |
+
+### What they were
+
+A model replayed all 14 on their own commits. Each has the same trace at `af5ea743`. The repairs and the drop were then run with prints of the replica set.
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 756831, 757028, 767659, 10758998, 40740816, 40743727 | By the narration, every replica was evicted before the put was complete, and the shard was handed over. The guess of an aborted put was wrong | [Fixed](bugs/evicted-during-its-commit.md#when-the-shard-changes-hands) |
+| 20742546, 25740109, 40744721 | Three different needless repairs | [Fixed](bugs/needless-repairs.md#three-causes-in-the-closing-run) |
+| 763497 | The check's fault, as in 25610255. The order went out before the damage was found | The check was replaced |
+| 10771474 | The check's fault. A node shed while its owner was paused, and was killed before the next owner could write its log and take an inventory | The check was replaced |
+| 10747654 | After two wipes two nodes held the object, and one evicted it. A node that holds has no eviction believed, so `forget witnesses` led to a copy too many | It needs a lost ledger |
+| 25739210, 40730431 | Both follow wipes, and were not traced further | They need a lost ledger |
+
+All nine of the product's pass with the fixes, but that shows little. Five of the six puts' runs differ within their first 2 s. The stories are the evidence.
+
+The two checks leave the runs as they were, and both seeds pass with them.
+
+- **Damage that crosses a drain's drop.** The check took the draining node's latest message for its order. It now asks whether that node's roll call was under way when the damage was found, and whether the drop came within that roll call's time. A drop without a roll call is no longer excused.
+- **An eviction that no live process knew of.** The check took no word from an owner that had been cut off ever since the eviction. It now takes none from one that has been paused ever since, either. The limit of 6 s stays.
+
+With these fixes, 1,000 new seeds of each of the five kinds ran, from 900000, 10900000, 20900000, 25900000 and 40900000. That is too few to show a rate.
+Only 10900776 failed. By its narration, [a holder that was away](bugs/stale-holder-tells-of-a-mended-loss.md) was the only one left to tell a new owner of the set, and named a node that had evicted its replica and then died.

@@ -19,4 +19,22 @@ The writer then found an empty key, which a remove would also leave, and gave up
 
 **Tests.** Of the stories `EvictedPut.*`, three failed on all 8 seeds before, each with "put it again". `DoesNotUndoARemoveOrAClear` guards the new path. The test on tiny nodes is strict again.
 
-**Still open.** The put gives up as before if the shard changes its owner meanwhile, or if sending the replicas again takes over a minute.
+## When the shard changes hands
+
+The put still gave up after a handover, since only the owner had the entry. Six of [the closing run's](../seeds.md#the-closing-run) 14 failures were this, each with a handover within 0.8 s of the commit.
+
+The entry now says that its writer will be back. The mirror keeps such an entry without any node, with its origin and size, and the writer is answered only once the standby has it.
+The next owner goes on in the usual way. That is safe because a remove, a clear and another put already reach the mirror before they return, and a cold owner has no entries.
+The model has no puts that are made good, so this was not tried there. It costs nothing for a put that completes at once, and `Entry` did not grow.
+
+| Other option | Why not |
+| --- | --- |
+| A handover waits for such puts | It does nothing for a crash, and a pool that keeps evicting always has one |
+| The writer commits the same version afresh | It needs the same evidence, and its `ttl` would start again |
+| Nodes spare a replica until it is confirmed | Every put has that round now, so this has become possible. But it changes eviction, and helps no put that a failure left incomplete |
+
+The three stories `IsMadeGoodThough...` failed on all 8 seeds before. `DoesNotUndoARemoveOrAClearUnderEitherOwner` guards the new path.
+
+## What is left
+
+The put gives up if the owner fails before it has told its standby, or both fail, or sending the replicas again takes over a minute. So does a complete put whose answer is lost, if it is evicted and the shard then changes hands.

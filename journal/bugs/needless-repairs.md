@@ -55,7 +55,22 @@ The copy's node had shown no set, so the new owner took it for a member that the
 
 **The test.** `ForADrainThatIsCancelledAsTheCopyIsMadeAndBeginsAgain` fails on all 4 seeds without the fix. With it, the seed passes at `e8f6672b`.
 
+## Three causes in the closing run
+
+A model traced these with prints of the replica set. Each story failed on all its seeds before its fix.
+
+| Seed | Cause | Fix, and its story |
+| --- | --- | --- |
+| 20742546 | A node lost power, and came back from its disk with an old set. Its former run still had its grace, so the new run took an evicted member's place, and the former one was then replaced too | A member that is away gives its place to a holder in its own domain. `ForAnEvictionThatANewOwnerSeesJustAfterTheOtherHolderHasLostPower` |
+| 25740109 | A node started from an old disk, and dropped a shard. From then on no eviction of anything put in that epoch was believed, unless it was reported. One fell into a takeover | What a new run drops before its first inventory was in no set, so it notes nothing. `ForAnEvictionInATakeoverByANodeThatHadStartedFromAnOldDisk` |
+| 40744721 | A node gave a repair up, and another node made it. The first one's offers went on, and it shed a spare some tenths of a second later | Offers end with their repair. `ARepairThatHasBeenCalledOffTakesNoMoreSpares` |
+
+For the second, a stamp in place of the epoch would also cover nodes that drop a shard in mid-run. It was not built, since it changes labels and reports.
+
 ## Still open
+
+The manual now [lists these](../../docs/metadata.md#lost-or-evicted) as the rule that a doubt counts as a loss. The opposite rule [was tried](#a-fix-that-was-undone), and left half of a pool's objects with one replica.
+Repairs that take only free memory would cost no spare, but a full pool would then make none.
 
 A replaced holder that returns to a new owner still makes the set grow, since only the old one had the report. `ButThereStillIsOneIfThatHolderMeetsANewOwner` shows it.
 

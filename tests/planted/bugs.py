@@ -1122,8 +1122,8 @@ BUGS = [
     Bug(
         "clear: no tombstone after the pass",
         "src/meta/index/clears.cc",
-        "catalog_.tenure().tombstones().Add( job.prefix, job.before, /*of_put=*/false, lifetime_",
-        "catalog_.tenure().log().WhenCounted(lifetime_",
+        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, std::move(answer));",
+        "catalog_.tenure().log().WhenCounted(std::move(answer));",
     ),
     Bug(
         "clear: it does not wait for a node that may hold any key",

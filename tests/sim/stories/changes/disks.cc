@@ -1115,6 +1115,18 @@ TEST_P(Disks, OneThatIsSilentForLessThanALeaseCausesNoMiss) {
   ExpectServed(*holder);
 }
 
+// A known issue. Its node reports those replicas as lost, so the owner forgets them.
+TEST_P(Disks, ARemoveStillSaysFalseOfWhatOnlyAHeldOneHas) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  AwaitMissForSilence();
+  const Call& remove = Remove("k");
+  EXPECT_TRUE(remove.ok() && !remove.yes) << remove.ToString();
+  EndSilence();
+  Until([&] { return HeldDrives() == 0; });
+  EXPECT_CODE(Read("k", 0, 15s), kMiss);
+}
+
 TEST_P(Disks, ASilentOneIsHeldAndThenServedAgainButForWhatWasChanged) {
   BeginWithOneCopy(/*drives=*/1);
   PutUntil([&] { return holder->node->stats().demotions >= 5; });

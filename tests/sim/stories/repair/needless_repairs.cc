@@ -67,7 +67,7 @@ TEST_P(NoRepair, ForAHolderThatWasReplacedAndComesAndGoesAgain) {
   ExpectNoMoreRepairs();
 }
 
-// A known issue. To the new owner, the set may have shrunk by mistake.
+// To the new owner, the set may have shrunk by mistake.
 TEST_P(NoRepair, ButThereStillIsOneIfThatHolderMeetsANewOwner) {
   Program& flapping = ReplaceOneHolderAndEvictAnother();
   RestartMetas();
@@ -124,7 +124,7 @@ TEST_P(NoRepair, ForADrainThatIsCancelledAsTheCopyIsMadeAndBeginsAgain) {
   EXPECT_EQ(draining.node->stats().replicas, 0U);
 }
 
-// A known issue. Only the old owner and the later holders knew that the dead one had been replaced.
+// Only the old owner and the later holders knew that the dead one had been replaced.
 TEST_P(NoRepair, ButThereStillIsOneIfOnlyAHolderThatWasAwayIsLeftToTellANewOwner) {
   Begin();
   Put("k", /*replicas=*/3);
@@ -205,7 +205,7 @@ TEST_P(NoRepair, AfterARestartOfANodeThatHasTheOtherReplicaOnItsDisk) {
   ExpectNoMoreRepairs();
 }
 
-// A known issue. Only kept memory has the set that has shrunk.
+// Only kept memory has the set that has shrunk.
 TEST_P(NoRepair, ButThereStillIsOneAfterACrashOfThatNode) {
   BeginWithAReplicaOnDisk();
   Evict(sim->nodes()[1]);
@@ -268,7 +268,7 @@ TEST_P(NoRepair, NorDoesAReplicaReturnThatWasFoundDamagedAfterItsDisksLastLabel)
   EXPECT_FALSE(holder.node->store().Find(Latest("k").version));
 }
 
-// A known issue. To every process that is left, this is the same as if the node had evicted nothing.
+// To every process that is left, this is the same as if the node had evicted nothing.
 TEST_P(NoRepair, ButThereStillIsOneIfANodeDiesBeforeItCanReportAnEviction) {
   Begin();
   Put("k");
