@@ -304,7 +304,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
 - [forgotten-node-after-a-wipe.md](bugs/forgotten-node-after-a-wipe.md): What a tester found after wiping the ledger
 - [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
-- [fresh-copy-is-shed.md](bugs/fresh-copy-is-shed.md): A fresh copy of an object in use is shed (open)
+- [fresh-copy-is-shed.md](bugs/fresh-copy-is-shed.md): A fresh copy of an object in use is shed
 - [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
 - [full-drive-emptied.md](bugs/full-drive-emptied.md): A full drive was emptied by a restart
@@ -372,6 +372,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [leftovers-kept-puts-out.md](bugs/leftovers-kept-puts-out.md): After `init --replace`, puts were refused until every old record had been deleted
 - [lent-pages-block-puts.md](bugs/lent-pages-block-puts.md): A read token kept all puts out with lent pages
 - [less-memory-dropped-the-newest.md](bugs/less-memory-dropped-the-newest.md): A restart with less memory dropped the newest objects
+- [less-memory-lost-last-copies.md](bugs/less-memory-lost-last-copies.md): A restart with less memory lost last copies beside an empty disk, and counted no eviction
 - [library-upgrade-crashed-programs.md](bugs/library-upgrade-crashed-programs.md): Installing the new library crashed programs that were built with the last one
 - [lifted-quota-returned.md](bugs/lifted-quota-returned.md): After a wipe, a server that had been paused put a lifted quota back
 - [listing-guessed-at-a-remove.md](bugs/listing-guessed-at-a-remove.md): A listing lacked objects whose removes never took effect

@@ -1,4 +1,4 @@
-# A fresh copy of an object in use is shed (open)
+# A fresh copy of an object in use is shed
 
 **Who found it.** The last tester, a model, in a record of `2d0d0eaf`.
 
@@ -6,6 +6,9 @@
 
 **The cause.** By reading, a copy arrives with no history of reads, so it can be shed before any read is reported to it.
 
-**The fix.** None was tried, since no time was left to test one. The source could say that the object is being read, as [kept memory now does](restart-shed-objects-in-use.md).
+**The fix.** The source says with the manifest that the object is being read, as [kept memory does](restart-shed-objects-in-use.md). The copy then counts as that for 4 s, in which it hears of enough reads to judge for itself.
+Sending the count of reads was the other option. That would fade during a long copy, and a spare that is being read needs no rank among others.
 
-**The test.** There is none.
+A later tester's script drains one of four full nodes under puts. It left 7 of 60 hot objects with one replica, and one kill then lost 3. It now leaves none.
+
+**The test.** `ADrainsCopyCountsAsBeingReadIfItsObjectDid`.

@@ -42,3 +42,44 @@ A dump of each victim's neighbours showed counts of 1.2 to 2.9 for objects that 
 ## Still open
 
 [Readers now say when they have ended](evicted-in-mid-read.md), which has replaced the guess about paused reads. A node whose other replicas are all being read still evicts the new object, as promise 15 demands.
+
+## Ahead of objects whose reads had stopped
+
+**Who found it.** A tester of the data path, a model. With nodes of about 20 objects that turn over in 5 s, `slice --rate 500` missed 11 to 27% of its reads.
+
+**The cause.** A much-read object counted as being read for 2 s after its last read, since news of reads at other copies can take that long. Its node held little else, so new objects went within a second.
+
+**How long it may count.** A trial cut that time short, and changed nothing else. These are the objects that were lost while they were still wanted, in runs of 20 s, with two seeds.
+The command was `slice --scale 0.015 --node-bytes 48000000 --rate 500 --seconds 14`, on two cores of a busy machine. One pair of runs at 1 s shared those cores, was overloaded, lost 32 and 37, and was made again.
+
+| Counts as being read for | Lost |
+| --- | --- |
+| 2 s, as it did | 27, 44 |
+| 1.5 s | 16, 23 |
+| 1.25 s | 9, 12 |
+| 1 s | 4, 5 |
+| 0.75 s | 6, 2 |
+| Not at all | 3, 8 |
+
+**The fix.** So a second is short enough. But promise 15 needs a second's silence to mean that the reads have stopped everywhere, and that takes three things. Each has a story in `ObjectsInUse`.
+
+- A node reports within 250 ms of serving a relay or an object that is often read. With reports a second apart, an object whose readers moved to another holder and slowed down lost a replica.
+- An owner answers every report, and silence counts only up to the oldest owner's last answer. A dead owner, or one of an earlier release, so leaves the 2 s.
+- The object must lately have been read at this node. Otherwise the silence may be that of a holder which is cut off from the owner, and whose detour begins after 1.25 s.
+
+A node that has to evict something used in the last 2 s also asks for news at once, up to ten times a second. That came last, and is not in the figures below: the audit's `reads_stop` had found that small puts
+evicted each other until a 32nd of memory was written, since only then did the node hear that the reads had stopped.
+
+Spares are still shed by the 2 s, since a node does that before it has run out of idle objects.
+
+| Nodes of | Lost before | After | Failed reads before, of 7,000 | After |
+| --- | --- | --- | --- | --- |
+| 48 MB, as in the tester's runs | 27, 44 | 3, 7 | 278, 590 | 53, 68 |
+| 75 MB, in proportion to the published run | 1, 1 | 0, 0 | 24, 6 | 0, 0 |
+
+**A wrong first try.** It asked for a read here in the last 2 s by the clock, and not within 2 s of the last read anywhere. That lost 6 and 13.
+
+**The cost.** A node that serves hot objects sends each meta server up to four reports a second, in place of one, and each is answered. That was not measured in a large pool.
+
+**What is left.** With 48 MB the pool loses as many as with no such rule at all. In a dump of each victim's neighbours, most victims were the least recently used on their node: it held about 20 objects, and nearly all were in use.
+Another node, which had idle objects, had shed the spare half a second before, as promise 13 tells it to. Placing puts where idle replicas are might cure that, and was not tried.

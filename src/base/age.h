@@ -10,6 +10,7 @@ namespace rangewell {
 struct Age {
   Duration unused_for{};
   uint32_t followers = 0;  // How many objects come after it in a chain.
+  bool being_read = false;
 };
 
 }  // namespace rangewell

@@ -15,17 +15,19 @@ size_t MostTenantConnections(uint64_t memory) {
   return std::max(128 * kMiB, memory / 64) / kBytesEach;
 }
 
-void NoteKept(const Restored& restored, const StoreStats& held, Traffic& traffic) {
-  const uint64_t abandoned = restored.replicas_left - std::min(restored.replicas_left, held.replicas);
-  traffic.kept_replicas = held.replicas;
-  traffic.kept_bytes = held.object_bytes;
+void NoteKept(const Restored& restored, Traffic& traffic) {
+  const uint64_t abandoned = restored.damaged + restored.evicted;
+  traffic.kept_replicas = restored.replicas_left - abandoned;
+  traffic.kept_bytes = restored.bytes;
   traffic.abandoned_replicas = abandoned;
-  spdlog::info("kept {} of {} replicas through the restart, with {} bytes", held.replicas,
-               restored.replicas_left, held.object_bytes);
+  spdlog::info("kept {} of {} replicas through the restart, with {} bytes",
+               restored.replicas_left - abandoned, restored.replicas_left, restored.bytes);
   if (restored.damaged > 0) spdlog::warn("{} of the replicas that were kept are damaged", restored.damaged);
-  if (abandoned > restored.damaged) {
-    spdlog::warn("{} of the replicas that were kept do not fit this node's --memory and --share-memory",
-                 abandoned - restored.damaged);
+  if (restored.evicted > 0) {
+    spdlog::warn(
+        "{} of the replicas that were kept do not fit this node's --memory and --share-memory, or a disk, "
+        "and are evicted",
+        restored.evicted);
   }
 }
 
@@ -62,7 +64,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
                     first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
                   },
               .on_stale_lease = [this,
-                                 &first_loop] { first_loop.Post([this] { owner_links_->RenewLeases(); }); }},
+                                 &first_loop] { first_loop.Post([this] { owner_links_->RenewLeases(); }); },
+              .on_frequent_read =
+                  [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); }},
              config.eviction_policy),
       egress_(first_loop) {}
 
@@ -93,19 +97,24 @@ Result<KeptMemory> Node::Save() {
   return SaveMemory(store_, *arena_, address_, std::move(control));
 }
 
-void Node::Join(KeptMemory memory) {
+void Node::Join(KeptMemory memory, const std::function<void()>& pause) {
+  bool recovering = false;
+  const auto recover = [&] {
+    if (!std::exchange(recovering, true)) owner_links_->RecoverDisks();
+  };
   std::optional<Restored> restored;
   if (!memory.empty()) {
-    Result<Restored> result = RestoreMemory(std::move(memory), store_, arena_, address_, observer_);
+    Result<Restored> result =
+        RestoreMemory(std::move(memory), store_, arena_, address_, observer_, {recover, pause});
     if (result.ok()) {
       restored = std::move(*result);
-      NoteKept(*restored, store_.stats(), traffic_);
+      NoteKept(*restored, traffic_);
     } else {
       spdlog::warn("starting empty, and freeing the memory that was kept: {}", result.status().message());
     }
   }
   store_.SetAdopting(false);
-  owner_links_->RecoverDisks();
+  recover();
   first_loop_.Post([this, restored = std::move(restored)] {
     if (restored) owner_links_->Resume(restored->control, restored->damaged > 0);
     if (restored) owner_links_->trimmer().known_quotas().Resume(restored->control);

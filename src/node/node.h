@@ -26,7 +26,9 @@ class Node {
   // The same in two steps, between which it has its port, refuses reads and writes, and dials nobody. Join
   // may be called on any thread but the loops', with what the process before this one left, if anything.
   static Result<std::unique_ptr<Node>> Open(std::vector<io::Loop*> loops, Config config);
-  void Join(KeptMemory memory);
+  // What does not fit goes to the drives, and `pause` must let those work for about a millisecond.
+  void Join(
+      KeptMemory memory, const std::function<void()>& pause = [] {});
   ~Node();
 
   // Memory that was kept can be read at once, but takes no new objects until it has been copied. This copies

@@ -12,6 +12,12 @@ constexpr size_t kMaxUsedReported = 4;
 // Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
 // less time than a spare stays young.
 constexpr size_t kReportsPerTurnover = 32;
+// As ReadHistory counts them. Other holders will take silence about such an object for the end of its reads.
+constexpr double kFrequentFromReads = 1.5;
+// What was being read before it came here counts as that for so long. A copy must first hear of enough reads,
+// and a node that has just started has yet to join its pool.
+constexpr Duration kCopyHearsOfReadsIn = 4s;
+constexpr Duration kReadersReturnIn = 10s;
 
 bool IsFailure(ReplicaEvent::Kind why) { return why == ReplicaEvent::kDamaged || why == ReplicaEvent::kHeld; }
 
@@ -186,6 +192,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   if (copy) {
     replica.last_used -= copy->unused_for;
     replica.NoteFollowers(copy->followers);
+    if (copy->being_read) replica.ExpectReads(now + kCopyHearsOfReadsIn);
     if (disks_in_pool_) replica.charge = Charge::kCopy;
   }
   MakeReadable(replica, now);
@@ -219,8 +226,14 @@ Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
+  if (first && !report_due_ &&
+      (replica == nullptr || replica->RecentReads(hooks_.now()) >= kFrequentFromReads)) {
+    report_due_ = true;
+    hooks_.on_frequent_read();
+  }
   if (replica == nullptr || IsHeld(*replica)) return {};
   if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read, deadline);
+  if (first) replica->NoteReadHere(replica->last_used);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
   storage::DiskPin copy = disk_->tier().Open(*replica);
@@ -253,6 +266,7 @@ std::vector<Usage> Store::TakeUsage() {
   std::unique_lock lock(mutex_);
   for (const Usage& relay : usage) CountHits(relay.key, relay.version, relay.reads);
   pages_since_report_ = 0;
+  report_due_ = false;
   const std::vector<Version> versions = std::exchange(unreported_, {});
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
@@ -452,15 +466,29 @@ void Store::Clear() {
 
 void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read) {
   arena_->NoteNamespace(object->name_space());
-  Replica::Ptr record = Replica::From(holding);
-  record->NoteFollowers(followers);
-  if (being_read) record->ExpectReads(hooks_.now());
   std::lock_guard lock(mutex_);
-  Replica* replica = index_.Add(std::move(record));
+  const auto note_uses = [&](Replica& replica) {
+    replica.NoteFollowers(followers);
+    if (being_read) replica.ExpectReads(hooks_.now() + kReadersReturnIn);
+  };
+  if (Replica* on_a_drive = index_.Find(holding.version)) note_uses(*on_a_drive);
+  if (disk_ && disk_->AdoptBesideCopy(holding, object)) return;
+  Replica* replica = index_.Add(Replica::From(holding));
   if (replica == nullptr) return;
+  note_uses(*replica);
   memory_.Admit(*replica, std::move(object));
   allowance_.Begin(*replica);
   MakeReadable(*replica, holding.last_used);
+}
+
+void Store::CountEvictedAtStart(const Holding& holding) {
+  const Replica::Ptr record = Replica::From(holding);
+  std::lock_guard lock(mutex_);
+  ++stats_.evictions;
+  namespaces_.Add(*record);
+  namespaces_.CountEviction(*record);
+  namespaces_.Remove(*record);
+  Observe(ReplicaEvent::kEvicted, *record, {});
 }
 
 void Store::EndAdopting(std::vector<Holding> failures) {

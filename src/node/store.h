@@ -127,13 +127,15 @@ class Store {
     std::function<void()> on_preempted = [] {};     // Some objects have been preempted.
     ReplicaObserver observer = {};
     SealObserver on_sealed = {};
-    std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
+    std::function<void()> on_turnover = [] {};  // Puts have made it time to exchange uses.
     std::function<Time()> now = [] { return Time(); };
     std::function<void(const std::string& keeper)> on_offer = {};  // TakeOffers has something new.
     std::function<size_t()> trim_heap = storage::TrimHeap;
     std::function<void()> on_earlier_expiry = [] {};  // SweepExpired may be due sooner than it said.
     std::function<void(uint64_t mark)> on_quota_step = [](uint64_t) {};  // See Trim.
     std::function<void()> on_stale_lease = [] {};                        // See IsInTouch.
+    std::function<void()> on_frequent_read = [] {
+    };  // Uses should soon be exchanged. Once for each TakeUsage.
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -203,6 +205,7 @@ class Store {
   // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
   std::vector<Usage> TakeUsage();
   void NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
+  void NoteUsesHeardUntil(Time when) { uses_heard_until_ = when; }  // From every owner.
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
@@ -274,8 +277,9 @@ class Store {
   // For what the process before this one held. Replicas come complete, the least recently used first.
   // None is evicted for another, even past the allowance.
   void Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read);
-  void ObserveRecovery(uint32_t shard) const;       // Tells the observer of each of its replicas.
-  void EndAdopting(std::vector<Holding> failures);  // As RecentFailures gave them.
+  void CountEvictedAtStart(const Holding& holding);  // It did not fit.
+  void ObserveRecovery(uint32_t shard) const;        // Tells the observer of each of its replicas.
+  void EndAdopting(std::vector<Holding> failures);   // As RecentFailures gave them.
   // For the process after this one. Shows each replica that is in memory, and frees its record, but not its
   // pages. The store is then empty, and of no further use.
   void Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&, Time now)> visit);
@@ -375,6 +379,7 @@ class Store {
   bool MustStay(const Replica& replica) const;
   storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
                                                Kind kind = Kind::kAny);
+  void AskForUsesIfFresh(const Replica* victim);
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
   bool WithinAllowance(size_t extra = 0);
 
@@ -441,6 +446,9 @@ class Store {
   std::atomic<uint64_t> drains_begun_ = 0;
   std::vector<Version> unreported_;  // Those with unreported reads.
   size_t pages_since_report_ = 0;
+  bool report_due_ = false;
+  Time uses_asked_at_ = kLongAgo;  // For a victim's sake.
+  std::atomic<Time> uses_heard_until_ = kLongAgo;
   HeavyHitters most_used_;
   Histogram eviction_ages_;
   Histogram memory_eviction_ages_;

@@ -343,11 +343,15 @@ void Store::Disk::EndPromotion(bool filled) {
   Replica* replica = filled && copy->ManifestIntact() ? tier_.Find(*copy) : nullptr;
   if (replica == nullptr) return;
   ++store_.stats_.promotions;
-  store_.memory_.Admit(*replica, object);
-  store_.allowance_.Readmit(*replica, store_.memory_.Settle(*replica));
-  store_.EnterMemory(*replica, Now());
-  NoteSharing(*replica);
-  store_.yielding_.Add(*replica);
+  ReturnToMemory(*replica, object, Now());
+}
+
+void Store::Disk::ReturnToMemory(Replica& replica, const Pin& object, Time now) {
+  store_.memory_.Admit(replica, object);
+  store_.allowance_.Readmit(replica, store_.memory_.Settle(replica));
+  store_.EnterMemory(replica, now);
+  NoteSharing(replica);
+  store_.yielding_.Add(replica);
 }
 
 }  // namespace rangewell::node

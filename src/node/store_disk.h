@@ -44,16 +44,19 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // These two are for kept memory. The first comes before Recover, and the second once the drives have
   // stopped.
   void ExpectLabels(std::vector<storage::KeptLabel> kept) { kept_labels_ = std::move(kept); }
-  // Before Recover, for kept memory that did not fit. The observer is told if a drive turns out to have it.
-  void NoteEvictedAtStart(const Version& version) { evicted_at_start_.insert(version); }
   std::vector<storage::KeptLabel> LabelsToKeep();
-  // Before Recover too. What has changed since a replica that is only on a drive was saved.
+  // Before Recover too. What has changed since a replica was saved.
   struct Kept {
     Time last_used;
     ReplicaSet replica_set;  // Empty unless it has shrunk.
   };
   void Expect(uint64_t low_of_version, Kept kept) { kept_[low_of_version] = std::move(kept); }
-  void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
+  // These four are for an Overflow. The first says that no drive has come with replicas from elsewhere.
+  bool HasOnlyWhatWasLeft() const;
+  bool HasFreeRoomFor(uint64_t size) const;
+  void SendOut(const Version& version);
+  uint64_t EvictOutgoing(bool saved_or_not);  // Gives the bytes that are still outgoing.
+  void Disown(const storage::DiskLog& log);   // Takes all its copies off the list.
   void Disown(const storage::DiskLog& log, uint32_t shard);
   const storage::DiskLog* LogOf(const Version& version) const;  // Null unless it has been saved.
   void WriteLabel(storage::DiskLog& log, uint64_t number, const std::string& control);
@@ -63,6 +66,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   storage::DiskTier& tier() { return tier_; }
   // For a replica that is in memory and has been saved. It stays listed.
   Pin Demote(Replica& replica);
+  // If a drive has brought this kept replica back, it gets its memory again. Says whether it has.
+  bool AdoptBesideCopy(const Holding& holding, const Pin& object);
   // Whether a sound drive has it, and would keep it for as long as it deserves.
   bool CanLeaveMemory(const Replica& replica);
   // Whether a put should wait for this replica to be saved, in place of evicting it. It is then on its way to
@@ -121,6 +126,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void BeginPromotion(const storage::DiskPin& copy);
   void ContinuePromotion();
   void EndPromotion(bool filled);
+  void ReturnToMemory(Replica& replica, const Pin& object, Time now);
 
   Store& store_;
   storage::DiskTier tier_;                           // Guarded by the store's lock, as are the next two.
@@ -130,7 +136,6 @@ class Store::Disk final : private storage::DiskLog::Owner {
   Duration waited_for_saves_{};                      // By puts, since the drives last caught up.
   Time last_wait_ = kLongAgo;                        // These two are guarded by the store's lock.
   std::vector<storage::KeptLabel> kept_labels_;
-  std::set<Version> evicted_at_start_;
   std::map<uint64_t, Kept> kept_;
   std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.
 };

@@ -17,6 +17,8 @@ constexpr int kTrimmingOneIn = 500;
 constexpr Duration kMinBetweenTrims = 2s;
 constexpr size_t kMaxNamespacesSearched = 8;
 constexpr Duration kPlacesLastFor = 1s;  // In the order of age, for replicas that are read again and again.
+constexpr Duration kFreshFor = 2s;
+constexpr Duration kAskForUsesEvery = 100ms;
 
 }  // namespace
 
@@ -89,9 +91,25 @@ bool Store::MustStay(const Replica& replica) const { return replica.leaving || m
 storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
                                                     Kind kind) {
   const auto must_stay = std::bind_front(&Store::MustStay, this);
-  const storage::EvictionPolicy::Search search{must_stay, hooks_.now(), mark, kind};
-  if (mark) return policy_->ChooseVictim(search);
-  return storage::ChooseFairly(*policy_, namespaces_, memory_, index_.Find(arrival.version), search);
+  const storage::EvictionPolicy::Search search{.must_stay = must_stay,
+                                               .now = hooks_.now(),
+                                               .mark = mark,
+                                               .kind = kind,
+                                               .heard_until = uses_heard_until_};
+  const auto choice =
+      mark ? policy_->ChooseVictim(search)
+           : storage::ChooseFairly(*policy_, namespaces_, memory_, index_.Find(arrival.version), search);
+  AskForUsesIfFresh(choice.replica);
+  return choice;
+}
+
+// Older replicas may only seem to be read, for want of news. The next put should know.
+void Store::AskForUsesIfFresh(const Replica* victim) {
+  const Time now = hooks_.now();
+  if (victim == nullptr || now >= victim->last_used + kFreshFor || now < uses_asked_at_ + kAskForUsesEvery)
+    return;
+  uses_asked_at_ = now;
+  hooks_.on_turnover();
 }
 
 // Offers a spare, or else evicts, or at least gets nearer to one of them. False also if a save is awaited.

@@ -1579,8 +1579,8 @@ BUGS = [
     Bug(
         "restarts: what was being read is forgotten",
         "src/node/store.cc",
-        "if (being_read) record",
-        "if (being_read && false) record",
+        "if (being_read) replica",
+        "if (being_read && false) replica",
     ),
     Bug(
         "disks: saves take the budget of a move that is due",

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "base/ids.h"
 #include "cli/commands.h"
@@ -189,7 +190,7 @@ Status RunNode(const NodeOptions& options) {
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
-  (*node)->Join(ClaimMemory(**node, options.custodian));
+  (*node)->Join(ClaimMemory(**node, options.custodian), [] { std::this_thread::sleep_for(1ms); });
 
   const bool may_restart = AwaitStop(**node, process->stop) != SIGINT && !options.custodian.empty() &&
                            HasCustodian(options.custodian);

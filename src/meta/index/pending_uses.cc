@@ -27,7 +27,8 @@ void PendingUses::SendTo(wire::Channel& node) {
     use.set_followers(pending.followers.value_or(0));
     if (message.uses().uses_size() == kMaxItemsPerReport) node.Send(std::exchange(message, {}));
   }
-  if (message.has_uses()) node.Send(message);
+  message.mutable_uses();
+  node.Send(message);
 }
 
 }  // namespace rangewell::meta

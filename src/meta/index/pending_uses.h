@@ -17,7 +17,7 @@ class PendingUses {
   // `followers` is set for a touch. Past a limit, uses of further versions are dropped.
   void Add(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
 
-  // Sends nothing if there are none.
+  // Even if there are none, which tells the node that its objects' reads have stopped.
   void SendTo(wire::Channel& node);
 
  private:

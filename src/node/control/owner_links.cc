@@ -26,6 +26,8 @@ constexpr size_t kReplicasPerSweep = 128;  // Readers wait meanwhile.
 constexpr Duration kBetweenSweeps = 50ms;
 constexpr int kRestPerRoundTrip = 3;
 constexpr Duration kAnswerOverdueAfter = kHeartbeatInterval + 250ms;
+// So an owner hears more than once a second of an object that is read twice a second, at whichever copies.
+constexpr Duration kReportFrequentReadsIn = 250ms;
 
 // A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
 // So a heartbeat that is known to be younger cannot be a leftover, and may make the node drop everything.
@@ -327,7 +329,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
     for (wire::Message& found : AnswerLookup(store_, message.lookup(), loop_.Now()))
       Respond(link, 0, std::move(found));
   }
-  if (message.has_uses()) HandleUses(message.uses());
+  if (message.has_uses()) HandleUses(link, message.uses());
   if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim(), message.id());
   if (message.has_drain()) HandleDrain(message.drain());
   if (message.has_order()) HandleOrder(link, message.id(), message.order());
@@ -401,11 +403,17 @@ void OwnerLinks::NoteReach(Link& link, bool unreachable) {
       link.address, config_.advertise);
 }
 
-void OwnerLinks::HandleUses(const wire::Uses& uses) {
+void OwnerLinks::HandleUses(Link& link, const wire::Uses& uses) {
   for (const wire::Uses::Use& use : uses.uses()) {
     store_.NoteUseElsewhere(wire::VersionOf(use.version()), use.reads(),
                             use.touched() ? std::optional(use.followers()) : std::nullopt);
   }
+  Time heard_until = link.uses_heard_at = loop_.Now();
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    const uint64_t owner = shards_.ServerOf(shard);
+    heard_until = std::min(heard_until, owner != 0 ? by_number_.at(owner)->uses_heard_at : kLongAgo);
+  }
+  store_.NoteUsesHeardUntil(heard_until);
 }
 
 // The owners see it in the heartbeat, and move the replicas. Relays are not worth moving.
@@ -757,7 +765,13 @@ std::vector<OwnerLinks::Link*> OwnerLinks::SendLosses() {
 }
 
 // If the key's owner is silent, any other server can pass a use on to the rest of the replica set.
+void OwnerLinks::ReportUsesSoon() {
+  if (!uses_timer_->pending())
+    uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { ReportUses(); });
+}
+
 void OwnerLinks::ReportUses() {
+  uses_timer_->Cancel();
   const auto answers = [&](const Link& link) {
     return link.channel->last_heard() > loop_.Now() - kAnswerOverdueAfter;
   };

@@ -46,6 +46,7 @@ class OwnerLinks {
   void SweepExpired();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
+  void ReportUsesSoon();
   void RenewLeases();  // Without waiting for the next heartbeat.
   RelayPuller& relay_puller() { return relay_puller_; }
   Trimmer& trimmer() { return trimmer_; }
@@ -65,8 +66,9 @@ class OwnerLinks {
     std::string claims;        // Those that it was dialed with.
     std::string last_fate;     // Why it closed last time.
     InventoryStream inventory;
-    Time swept_at = kLongAgo;       // It was then sent the losses of a full sweep, and a heartbeat.
-    wire::MetaHeartbeat heartbeat;  // The latest.
+    Time swept_at = kLongAgo;  // It was then sent the losses of a full sweep, and a heartbeat.
+    Time uses_heard_at = kLongAgo;
+    wire::MetaHeartbeat heartbeat;                   // The latest.
     std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
   };
   void BeginDialing();
@@ -85,7 +87,7 @@ class OwnerLinks {
   void Choose();
   void TakeStance(Link& link);
   void NoteReach(Link& link, bool unreachable);
-  void HandleUses(const wire::Uses& uses);
+  void HandleUses(Link& link, const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
   void Detach(const std::set<uint32_t>& shards);
   void Drop(const std::string& key, const Version& version);
@@ -117,6 +119,7 @@ class OwnerLinks {
   uint64_t last_number_ = 0;
   Time metas_last_listed_ = kLongAgo;
   std::unique_ptr<io::Timer> heartbeat_timer_;
+  std::unique_ptr<io::Timer> uses_timer_ = loop_.NewTimer();
   std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
   Time swept_at_ = kNever;  // As in a Link, until each such heartbeat has been answered.
   Time sweeps_rest_until_ = kLongAgo;

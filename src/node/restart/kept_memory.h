@@ -7,6 +7,7 @@
 
 #include "io/descriptor.h"
 #include "node/restart/kept.pb.h"
+#include "node/restart/overflow.h"
 #include "node/store.h"
 #include "rangewell/status.h"
 
@@ -22,12 +23,15 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
 struct Restored {
   kept::Control control;
   uint64_t replicas_left = 0;  // By the predecessor.
-  uint64_t damaged = 0;        // Of those. Any others that the store lacks did not fit.
+  uint64_t damaged = 0;        // Of those,
+  uint64_t evicted = 0;        // as are these, which fitted neither its memory nor its drives.
+  uint64_t bytes = 0;          // Of the rest.
 };
 
 // Fills an empty store, whose arena has given out no pages. If it fails, the store is still empty.
-// `observer` hears of the replicas that are given up.
+// `observer` hears of the replicas that are damaged. `drives` are called only if some replicas do not fit.
 Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::shared_ptr<storage::Arena>& arena,
-                               const std::string& advertise, const ReplicaObserver& observer);
+                               const std::string& advertise, const ReplicaObserver& observer,
+                               const Overflow::Hooks& drives = {});
 
 }  // namespace rangewell::node

@@ -136,24 +136,36 @@ void GiveUpOldest(Objects objects, size_t pages, const Arena& arena) {
   }
 }
 
+// Each namespace that has slabs of its own leaves a part of one unused.
+void AllocateWhatFits(Objects objects, std::vector<Piece>& pieces, Arena& arena) {
+  while (const size_t lacking = Allocate(pieces, arena)) GiveUpOldest(objects, lacking, arena);
+}
+
+io::MappedRange Map(const Arena::SlabMemory& slab) {
+  auto mapped = io::MappedRange::Map(slab.descriptor, io::MappedRange::Access::kRead);
+  RW_CHECK(mapped.has_value());
+  return std::move(*mapped);
+}
+
+void Copy(const Piece& piece, const std::byte* from, const std::shared_ptr<Arena>& arena) {
+  storage::StoredObject object(arena, piece.kept->pages, piece.kept->size);
+  const uint64_t end = std::min(object.size(), piece.offset + piece.source.length);
+  for (uint64_t offset = piece.offset; offset < end;) {
+    const Buffer to = object.At(offset, std::min(end, offset + kBytesPerCopy));
+    std::memcpy(to.data(), from + (offset - piece.offset), to.size());
+    arena->NoteFilled(to.data());
+    offset += to.size();
+  }
+  object.ReleasePages();
+}
+
 void Copy(const std::vector<Piece>& pieces, KeptSlabs& slabs, const std::shared_ptr<Arena>& arena) {
   auto piece = pieces.begin();
   for (; !slabs.by_index.empty(); slabs.by_index.erase(slabs.by_index.begin())) {
     const auto& [index, slab] = *slabs.by_index.begin();
-    const auto mapped = io::MappedRange::Map(slab.descriptor, io::MappedRange::Access::kRead);
-    RW_CHECK(mapped.has_value());
+    const io::MappedRange mapped = Map(slab);
     for (; piece != pieces.end() && piece->source.offset / slabs.slab_bytes == index; ++piece) {
-      if (!piece->kept->fits) continue;
-      storage::StoredObject object(arena, piece->kept->pages, piece->kept->size);
-      const std::byte* from = mapped->bytes().data() + piece->source.offset % slabs.slab_bytes;
-      const uint64_t end = std::min(object.size(), piece->offset + piece->source.length);
-      for (uint64_t offset = piece->offset; offset < end;) {
-        const Buffer to = object.At(offset, std::min(end, offset + kBytesPerCopy));
-        std::memcpy(to.data(), from + (offset - piece->offset), to.size());
-        arena->NoteFilled(to.data());
-        offset += to.size();
-      }
-      object.ReleasePages();
+      if (piece->kept->fits) Copy(*piece, &mapped.bytes()[piece->source.offset % slabs.slab_bytes], arena);
     }
   }
 }
@@ -166,7 +178,8 @@ bool KeptSlabs::Hold(const Extent& extent) const {
          extent.offset % slab_bytes <= slab->second.bytes - extent.length;
 }
 
-void PlaceObjects(Objects objects, KeptSlabs slabs, const std::shared_ptr<Arena>& arena, bool smaller) {
+void PlaceObjects(Objects objects, KeptSlabs slabs, const std::shared_ptr<Arena>& arena, bool smaller,
+                  absl::FunctionRef<void(const KeptSlabs&)> take_overflow) {
   std::vector<Piece> pieces = PiecesInMemoryOrder(objects);
   const bool needs_empty_slabs = GiveUpWhatCannotFit(objects, *arena, smaller);
   const bool all_fit = std::ranges::all_of(objects, &KeptObject::fits);
@@ -174,9 +187,25 @@ void PlaceObjects(Objects objects, KeptSlabs slabs, const std::shared_ptr<Arena>
     return LeaveInPlace(objects, pieces, slabs, *arena);
   spdlog::info(
       "this node's settings lay its memory out differently, so it copies what it kept before it serves");
-  // Each namespace that has slabs of its own leaves a part of one unused.
-  while (const size_t lacking = Allocate(pieces, *arena)) GiveUpOldest(objects, lacking, *arena);
+  AllocateWhatFits(objects, pieces, *arena);
+  if (!std::ranges::all_of(objects, &KeptObject::fits)) {
+    for (KeptObject* kept : objects) {
+      arena->Free(kept->pages);
+      kept->pages.clear();
+    }
+    take_overflow(slabs);
+    AllocateWhatFits(objects, pieces, *arena);
+  }
   Copy(pieces, slabs, arena);
+}
+
+bool PlaceOne(KeptObject& kept, const KeptSlabs& slabs, const std::shared_ptr<Arena>& arena) {
+  if (!arena->Allocate(kept.name_space, arena->PagesFor(kept.size), kept.pages)) return false;
+  for (const Piece& piece : PiecesInMemoryOrder(std::array{&kept})) {
+    const io::MappedRange mapped = Map(slabs.by_index.at(piece.source.offset / slabs.slab_bytes));
+    Copy(piece, &mapped.bytes()[piece.source.offset % slabs.slab_bytes], arena);
+  }
+  return true;
 }
 
 }  // namespace rangewell::node

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <span>
@@ -30,8 +31,13 @@ struct KeptSlabs {
 
 // The objects come in the order in which they should be given up, if not all fit. If the arena is laid out
 // like the predecessor's, they stay where they are. Otherwise they are copied, a slab at a time.
-// In a `smaller` arena their records must fit too.
+// In a `smaller` arena their records must fit too. If some do not fit, `take_overflow` may have the use of
+// the empty arena first.
 void PlaceObjects(std::span<KeptObject* const> objects, KeptSlabs slabs,
-                  const std::shared_ptr<storage::Arena>& arena, bool smaller);
+                  const std::shared_ptr<storage::Arena>& arena, bool smaller,
+                  absl::FunctionRef<void(const KeptSlabs&)> take_overflow);
+
+// Gives one object pages, and copies it there. False if there is no room.
+bool PlaceOne(KeptObject& kept, const KeptSlabs& slabs, const std::shared_ptr<storage::Arena>& arena);
 
 }  // namespace rangewell::node

@@ -12,9 +12,14 @@
 namespace rangewell::node {
 namespace {
 
+// As promise 13 has it, what was used while the node took in this share of its memory is young.
+constexpr uint64_t kYoungOneIn = 10;
+
 struct KeptReplica : KeptObject {
   int64_t last_used_ns = 0;
   ConstBuffer place = {};  // In the index, which is read again once it has pages.
+  bool spare = false;      // Another node should have it too, and it is neither young nor being read.
+  bool adopted = false;
 };
 
 // Works for a kept::Replica and a kept::Failure.
@@ -60,7 +65,19 @@ std::optional<KeptObject> Measure(kept::Replica& record, const KeptSlabs& slabs,
   return kept;
 }
 
-void Adopt(const kept::Replica& record, Pin object, Store& store) {
+kept::Replica RecordOf(const KeptReplica& kept, IndexReader& index) {
+  kept::Replica record;
+  index.GoBackTo(kept.place);
+  RW_CHECK(index.Next(record));  // The index is sealed.
+  return record;
+}
+
+// For one that has been placed.
+void Adopt(KeptReplica& kept, kept::Replica record, Store& store,
+           const std::shared_ptr<storage::Arena>& arena) {
+  Pin object = ObjectOf(record, arena);
+  object->AddPages(kept.pages);
+  kept.adopted = true;
   Holding holding = HoldingOf(record, Stage::kPublished);
   holding.replica_set.assign(record.replica_set().begin(), record.replica_set().end());
   holding.size = object->size();
@@ -92,14 +109,52 @@ void TellOfDrives(const kept::Header& header, Store::Disk& disk) {
   }
 }
 
-void Report(const ReplicaObserver& observer, ReplicaEvent::Kind kind, const Holding& holding) {
-  if (observer) observer({kind, holding.key, holding.version, {}});
+// `replicas` have the least recently used first.
+std::vector<KeptObject*> InOrderOfGivingUp(std::vector<KeptReplica>& replicas, uint64_t old_capacity) {
+  uint64_t newer = 0;
+  for (auto kept = replicas.rbegin(); kept != replicas.rend() && newer < old_capacity / kYoungOneIn; ++kept) {
+    kept->spare = false;
+    newer += kept->size;
+  }
+  std::vector<KeptObject*> order;
+  order.reserve(replicas.size());
+  for (const bool spare : {true, false}) {
+    for (KeptReplica& kept : replicas) {
+      if (kept.spare == spare) order.push_back(&kept);
+    }
+  }
+  return order;
+}
+
+void SaveOverflow(std::vector<KeptReplica>& replicas, IndexReader& index, const KeptSlabs& slabs,
+                  Store& store, const std::shared_ptr<storage::Arena>& arena, const Overflow::Hooks& drives) {
+  for (const KeptReplica& kept : replicas) {
+    const kept::Replica record = RecordOf(kept, index);
+    store.disk()->Expect(
+        wire::VersionOf(record.version()).low,
+        {Time(Duration(kept.last_used_ns)), {record.replica_set().begin(), record.replica_set().end()}});
+  }
+  Overflow overflow(store, drives);
+  for (const bool spare : {false, true}) {
+    for (KeptReplica& kept : replicas) {
+      if (kept.fits || kept.spare != spare) continue;
+      kept::Replica record = RecordOf(kept, index);
+      const Version version = wire::VersionOf(record.version());
+      if (store.Find(version) || !overflow.AwaitRoom(kept.size, /*last_copy=*/!spare)) continue;
+      // Other namespaces may have the slabs.
+      if (!PlaceOne(kept, slabs, arena) && !(overflow.Finish(), PlaceOne(kept, slabs, arena))) continue;
+      Adopt(kept, std::move(record), store, arena);
+      store.disk()->SendOut(version);
+    }
+  }
+  overflow.Finish();
 }
 
 }  // namespace
 
 Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::shared_ptr<storage::Arena>& arena,
-                               const std::string& advertise, const ReplicaObserver& observer) {
+                               const std::string& advertise, const ReplicaObserver& observer,
+                               const Overflow::Hooks& drives) {
   Result<IndexReader> index = IndexReader::Open(memory.front());
   if (!index.ok()) return index.status();
   kept::Header header;
@@ -124,37 +179,37 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
     const ConstBuffer place = index->place();
     if (!index->Next(record)) continue;
     if (std::optional<KeptObject> kept = Measure(record, slabs, arena, name_spaces)) {
-      replicas.push_back({std::move(*kept), record.last_used_ns(), place});
-    } else {
-      Report(observer, ReplicaEvent::kDamaged, HoldingOf(record, Stage::kPublished));
+      replicas.push_back({std::move(*kept), record.last_used_ns(), place,
+                          record.replica_set_size() > 1 && wire::OriginOf(record.origin()).may_shed &&
+                              !record.being_read()});
+    } else if (observer) {
+      observer({ReplicaEvent::kDamaged, record.key(), wire::VersionOf(record.version()), {}});
     }
   }
   memory.clear();
-  std::vector<KeptObject*> oldest_first;
-  oldest_first.reserve(replicas.size());
-  for (KeptReplica& replica : replicas) oldest_first.push_back(&replica);
-  std::ranges::stable_sort(oldest_first, {},
-                           [](KeptObject* kept) { return static_cast<KeptReplica*>(kept)->last_used_ns; });
-  PlaceObjects(oldest_first, std::move(slabs), arena, /*smaller=*/store.capacity() < header.capacity());
+  std::ranges::stable_sort(replicas, {}, &KeptReplica::last_used_ns);
+  PlaceObjects(InOrderOfGivingUp(replicas, header.capacity()), std::move(slabs), arena,
+               /*smaller=*/store.capacity() < header.capacity(), [&](const KeptSlabs& old_slabs) {
+                 if (store.disk() != nullptr) SaveOverflow(replicas, *index, old_slabs, store, arena, drives);
+               });
 
-  for (KeptObject* kept : oldest_first) {
-    index->GoBackTo(static_cast<KeptReplica*>(kept)->place);
-    RW_CHECK(index->Next(record));  // The index is sealed.
-    if (kept->fits) {
-      Pin object = ObjectOf(record, arena);
-      object->AddPages(kept->pages);
-      Adopt(record, std::move(object), store);
-    } else if (observer) {
-      Report(observer, ReplicaEvent::kEvicted, HoldingOf(record, Stage::kPublished));
-      if (store.disk() != nullptr) store.disk()->NoteEvictedAtStart(wire::VersionOf(record.version()));
+  Restored restored{std::move(*header.mutable_control()), header.replicas(),
+                    header.replicas() - std::min<uint64_t>(header.replicas(), replicas.size())};
+  for (KeptReplica& kept : replicas) {
+    record = RecordOf(kept, *index);
+    if (kept.fits || store.Find(wire::VersionOf(record.version()))) {
+      restored.bytes += kept.size;
+    } else {
+      ++restored.evicted;
+      if (!kept.adopted) store.CountEvictedAtStart(HoldingOf(record, Stage::kPublished));
     }
+    if (kept.fits) Adopt(kept, std::move(record), store, arena);
   }
   std::vector<Holding> failures;
   for (const kept::Failure& failure : header.failures())
     failures.push_back(HoldingOf(failure, Stage::kPublished));  // For all that is known.
   store.EndAdopting(std::move(failures));
-  return Restored{std::move(*header.mutable_control()), header.replicas(),
-                  header.replicas() - std::min<uint64_t>(header.replicas(), replicas.size())};
+  return restored;
 }
 
 }  // namespace rangewell::node

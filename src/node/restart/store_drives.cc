@@ -89,14 +89,57 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   if (tier_.Open(*replica)) NoteSharing(*replica);
   if (replica->memory != nullptr) store_.yielding_.Add(*replica);
   if (InPolicy(*replica) && tier_.Open(*replica)) store_.back_in_memory_.Add(*replica);
-  if (evicted_at_start_.erase(holding.version) > 0) store_.Observe(ReplicaEvent::kRecovered, *replica, {});
   if (rank > 0 && (knows_age || replica->memory != nullptr)) tier_.NoteUse(*replica);
   KeepToAllowance({holding.version});
 }
 
+bool Store::Disk::AdoptBesideCopy(const Holding& holding, const Pin& object) {
+  Replica* listed = store_.index_.Find(holding.version);
+  if (listed == nullptr || listed->memory != nullptr) return false;
+  if (!IsOfTheSamePut(*listed, holding)) {
+    DisownCopy(*listed);
+    return false;
+  }
+  object->set_manifest(tier_.Open(*listed)->manifest);
+  listed->charge = holding.charge;
+  ReturnToMemory(*listed, object, holding.last_used);
+  return true;
+}
+
+// What is saved now would be judged with any others, by a label that may be another pool's.
+bool Store::Disk::HasOnlyWhatWasLeft() const {
+  std::lock_guard lock(store_.mutex_);
+  return recovered_ && std::ranges::all_of(*recovered_, [](const Recovered& drive) {
+           return drive.kept || drive.replicas == 0;
+         });
+}
+
+bool Store::Disk::HasFreeRoomFor(uint64_t size) const {
+  std::lock_guard lock(store_.mutex_);
+  return tier_.FreeBytes(store_.arena_->page_size()) >= 2 * size;
+}
+
+void Store::Disk::SendOut(const Version& version) {
+  std::lock_guard lock(store_.mutex_);
+  Replica* replica = store_.FindPublished(version);
+  if (replica == nullptr || !InPolicy(*replica)) return;
+  store_.LeavePolicy(*replica);
+  tier_.Admit(*replica, storage::DiskTier::Saving::kForPut);
+}
+
+uint64_t Store::Disk::EvictOutgoing(bool saved_or_not) {
+  using Among = storage::DiskTier::Among;
+  std::lock_guard lock(store_.mutex_);
+  for (const Among among : {Among::kSavedOrDeclined, Among::kAllButSaving, Among::kSaving}) {
+    while (Replica* replica = tier_.NextToLeave(among, [](const Replica&) { return false; }))
+      store_.DemoteOrLose(*replica, {});
+    if (!saved_or_not) break;
+  }
+  return tier_.outgoing().pages * store_.arena_->page_size();
+}
+
 std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
   std::lock_guard lock(store_.mutex_);
-  evicted_at_start_.clear();
   kept_ = {};
   return *std::exchange(recovered_, std::nullopt);
 }

@@ -48,6 +48,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   if (object) reply.mutable_response()->set_manifest(object.manifest().bytes());
   reply.mutable_response()->set_unused_us(wire::ToMicros(age.unused_for));
   reply.mutable_response()->set_followers(age.followers);
+  reply.mutable_response()->set_being_read(age.being_read);
   return reply;
 }
 

@@ -61,7 +61,7 @@ EvictionPolicy::Choice ChooseFairly(EvictionPolicy& policy, Namespaces& namespac
     const EvictionPolicy::Choice instead = policy.ChooseVictim(search);
     if (instead.unfinished) return instead;
     if (instead.replica == nullptr) continue;
-    if (instead.replica->BeingRead(now)) {
+    if (search.IsBeingRead(*instead.replica)) {
       larger.all_being_read_until = now + kTrustAllBeingReadFor;
       continue;
     }

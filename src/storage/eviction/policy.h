@@ -38,6 +38,9 @@ class EvictionPolicy {
     std::optional<uint64_t> mark = {};  // Only that namespace's replicas will do. It may have none.
     Kind kind = Kind::kAny;             // The same, for ChooseVictim.
     bool in_place_of_oldest = false;    // That namespace gives way, and others' replicas before its own stay.
+    Time heard_until = kLongAgo;        // Of reads at other copies.
+
+    bool IsBeingRead(const Replica& replica) const { return replica.BeingRead(now, heard_until); }
 
     bool Wants(const Replica& replica) const {
       return (!mark || replica.mark() == mark) && Is(replica, kind);

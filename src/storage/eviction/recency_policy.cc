@@ -28,10 +28,6 @@ uint64_t ShareOf(uint64_t whole, double share) {
   return static_cast<uint64_t>(static_cast<double>(whole) * share);
 }
 
-double RecentReads(const Replica& replica, Time now) {
-  return replica.reads() != nullptr ? replica.reads()->recent(now) : 0;
-}
-
 }  // namespace
 
 void RecencyPolicy::Add(Replica& replica, Time now) {
@@ -185,7 +181,7 @@ EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
     Entry& entry = *next++;
     Replica& replica = entry.replica();
     if (group != nullptr && replica.mark() != search.mark) continue;
-    if (!replica.BeingRead(search.now) && !search.must_stay(replica)) return {&replica};
+    if (!search.IsBeingRead(replica) && !search.must_stay(replica)) return {&replica};
     RequeueSpare(entry, search.now);
   }
   return {};
@@ -200,7 +196,7 @@ Replica& RecencyPolicy::OlderInPlaceOf(Entry& idle, const Search& search) {
     Replica& replica = next++->replica();
     if (!search.Wants(replica) || search.must_stay(replica)) continue;
     if (replica.followers > idle.replica().followers) continue;  // It has its lead for a reason.
-    if (replica.last_used < oldest->last_used && !replica.BeingRead(search.now)) oldest = &replica;
+    if (replica.last_used < oldest->last_used && !search.IsBeingRead(replica)) oldest = &replica;
   }
   return *oldest;
 }
@@ -222,8 +218,8 @@ EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
       if (steps >= kMaxStepsPerCall && first != began) return {.unfinished = true};
     }
     if (!search.Wants(replica)) continue;
-    const double reads = search.must_stay(replica) ? INFINITY : RecentReads(replica, search.now);
-    const bool idle = reads < INFINITY && !replica.BeingRead(search.now);
+    const double reads = search.must_stay(replica) ? INFINITY : replica.RecentReads(search.now);
+    const bool idle = reads < INFINITY && !search.IsBeingRead(replica);
     if (idle || reads < fewest_reads) coldest = {&replica}, fewest_reads = reads;
     if (idle) {
       coldest = {&OlderInPlaceOf(*next, search)};

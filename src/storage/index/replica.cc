@@ -16,7 +16,6 @@ constexpr Duration kLongestPauseInARead = 5s;
 // Reads at other copies are reported in batches. A steady two a second never let this count fall below 3.
 constexpr Duration kReadsFadeOver = 2s;
 constexpr double kBeingReadFrom = 3;
-constexpr Duration kReadersReturnIn = 10s;  // From the start of a node, which has yet to join its pool.
 
 // One word names up to four long reads that are under way, by part of their random ids. 0 is a free place.
 using Tags = std::array<uint16_t, 4>;
@@ -49,12 +48,15 @@ void ReadHistory::EndLongRead(uint64_t id) {
   if (long_read_ == 0) long_read_until_ = kLongAgo;
 }
 
-void ReadHistory::Expect(Time now) { in_demand_until_ = std::max(in_demand_until_, now + kReadersReturnIn); }
+void ReadHistory::Expect(Time until) { in_demand_until_ = std::max(in_demand_until_, until); }
 
 double ReadHistory::recent(Time now) const { return reads_.At(now, kReadsFadeOver); }
 
-bool ReadHistory::BeingRead(Time now) const {
+bool ReadHistory::BeingRead(Time now, Time heard_until) const {
   if (now < std::max(in_demand_until_, long_read_until_)) return true;
+  // If its readers went only elsewhere, the silence may be that of a node which is cut off from the owner.
+  if (heard_until >= last_read_ + kLongestPause && last_read_ < last_read_here_ + kReadsFadeOver)
+    return false;
   // A high count takes many seconds to fade, and says nothing once the reads have stopped.
   return now < last_read_ + kReadsFadeOver && recent(now) >= kBeingReadFrom;
 }
@@ -113,9 +115,9 @@ void Replica::NoteReads(uint32_t count, Time now, uint64_t long_read, Time deadl
   last_used = now;
 }
 
-void Replica::ExpectReads(Time now) {
+void Replica::ExpectReads(Time until) {
   if (!reads_) reads_ = std::make_unique<ReadHistory>();
-  reads_->Expect(now);
+  reads_->Expect(until);
 }
 
 void Replica::EndLongRead(uint64_t id) {

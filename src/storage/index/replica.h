@@ -51,16 +51,19 @@ class ReadHistory {
   // A further request of a read that has been counted is 0 reads. `long_read` is 0, or the id of a read that
   // will make further requests, until its `deadline` at the latest.
   void Add(uint32_t reads, Time now, uint64_t long_read, Time deadline = kNever);
+  void NoteReadHere(Time now) { last_read_here_ = now; }  // Besides that.
   void EndLongRead(uint64_t id);
-  void Expect(Time now);
+  void Expect(Time until);
   // About the reads of the last two seconds.
   double recent(Time now) const;
-  // Whether it is read twice a second or more, or a long read of it is under way.
-  bool BeingRead(Time now) const;
+  // Whether it is read twice a second or more, or a long read of it is under way. Its reads at other copies
+  // are known up to `heard_until`, and the later that is, the sooner it can tell that they have stopped.
+  bool BeingRead(Time now, Time heard_until = kLongAgo) const;
 
  private:
   FadingCount reads_;
   Time last_read_ = kLongAgo;
+  Time last_read_here_ = kLongAgo;
   Time in_demand_until_ = kLongAgo;
   uint64_t long_read_ = 0;  // The last to have made a request.
   Time long_read_until_ = kLongAgo;
@@ -88,15 +91,19 @@ class Replica {
   void set_digest(std::string_view digest);
   Origin origin() const { return {stamp_, replicas_, may_shed_, expires_ms_}; }  // Once prepared.
   void set_origin(const Origin& origin);
-  Age age(Time now) const { return {now - last_used, followers}; }
+  Age age(Time now) const { return {now - last_used, followers, BeingRead(now)}; }
   Holding ToHolding() const;
 
   // Counts as a use too.
   void NoteReads(uint32_t count, Time now, uint64_t long_read = 0, Time deadline = kNever);
+  void NoteReadHere(Time now) { reads_->NoteReadHere(now); }  // After that.
   void EndLongRead(uint64_t id);
-  void ExpectReads(Time now);  // It was being read before a restart, and its readers get time to come back.
+  void ExpectReads(Time until);  // It was being read before it came here, and counts as that meanwhile.
   const ReadHistory* reads() const { return reads_.get(); }  // Null if it has never been read.
-  bool BeingRead(Time now) const { return reads_ && reads_->BeingRead(now); }
+  bool BeingRead(Time now, Time heard_until = kLongAgo) const {
+    return reads_ && reads_->BeingRead(now, heard_until);
+  }
+  double RecentReads(Time now) const { return reads_ ? reads_->recent(now) : 0; }
   void NoteFollowers(uint32_t count);
 
   // Room for whatever the eviction policy keeps about it. The policy makes and destroys that.

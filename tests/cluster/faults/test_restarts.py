@@ -5,6 +5,7 @@ import re
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -18,6 +19,7 @@ from cluster.workload import Objects, assert_readable, await_miss, fill, reading
 from local_pool import (
     NATIVE_ENVIRONMENT,
     PATIENCE,
+    PROGRAM,
     TRANSIENT,
     LocalPool,
     contents,
@@ -171,8 +173,25 @@ def test_with_other_memory_it_keeps_the_newest_that_fit(start_pool: StartPool, m
     fitting = min(len(objects), 20 if memory == 8 * MIB else 60)
     assert metric(cluster, "kept_replicas") == fitting
     assert metric(cluster, "abandoned_replicas") == len(objects) - fitting
+    assert metric(cluster, "evictions_total") == len(objects) - fitting
     assert ("do not fit" in logs(cluster)[NODE]) == (fitting < len(objects))
     assert_readable(cluster, dict(list(objects.items())[-fitting:]))
+
+
+def test_with_less_memory_the_rest_go_to_its_disk(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_NODE, memory="32MiB")
+    objects = fill(cluster, 60)
+    cluster.terminate(NODE)
+    set_flag(cluster, "--memory", 8 * MIB)
+    with tempfile.TemporaryDirectory(dir=Path(PROGRAM).parent) as disk:  # /tmp may have no direct I/O.
+        cluster.processes[NODE]["argv"] += ["--disk", disk, "--disk-size", "64MiB"]
+        start(cluster)
+        assert metric(cluster, "kept_replicas") == len(objects)
+        assert_readable(cluster, objects)
+        eventually(lambda: metric(cluster, "disk_unlabelled_replicas") == 0)
+        cluster.kill(NODE)
+        start(cluster)
+        assert_readable(cluster, dict(list(objects.items())[:30]))
 
 
 def test_a_write_that_comes_before_the_memory_is_back_takes_none_of_it(start_pool: StartPool) -> None:

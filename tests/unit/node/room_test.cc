@@ -418,8 +418,8 @@ TEST_F(RoomTest, TheRecordsOfObjectsThatAreInBothTiersCountOnce) {
   EXPECT_LT(theirs, base + base / 256);
 }
 
-// A known issue. Reads keep objects in memory that have been saved, beside the eighth that is saved ahead.
-TEST_F(RoomTest, ButPastAnEighthOfTheAllowanceTheyStillCountTwice) {
+// Reads keep objects in memory that have been saved, beside the eighth that is saved ahead.
+TEST_F(RoomTest, ButPastAnEighthOfTheAllowanceTheyCountTwice) {
   size_ = 32 * kKiB;
   attributes_.resize(4000);
   Start(512 * kMiB, {512 * kMiB});
@@ -443,8 +443,7 @@ TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
   EXPECT_EQ(evictions(), before);
 }
 
-// A known issue.
-TEST_F(RoomTest, AnObjectInUseThatADriveHasStillLeavesMemoryFirstForAQuota) {
+TEST_F(RoomTest, AnObjectInUseThatADriveHasLeavesMemoryFirstForAQuota) {
   StartWithOneInUse(5);
   ASSERT_TRUE(store_->Peek(VersionFor(0)));
   while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();

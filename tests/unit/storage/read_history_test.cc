@@ -18,5 +18,15 @@ TEST(ReadHistoryTest, LongReadsThatOverlapProtectAnObjectUntilTheLastEnds) {
   }
 }
 
+TEST(ReadHistoryTest, ReadsHaveStoppedOnceASecondIsKnownToHaveHadNone) {
+  for (const bool here : {false, true}) {
+    ReadHistory history;
+    history.Add(100, Time(), 0);
+    if (here) history.NoteReadHere(Time());
+    EXPECT_TRUE(history.BeingRead(Time() + 1500ms, /*heard_until=*/Time() + 900ms));
+    EXPECT_EQ(history.BeingRead(Time() + 1500ms, /*heard_until=*/Time() + 1s), !here);
+  }
+}
+
 }  // namespace
 }  // namespace rangewell::storage

@@ -473,7 +473,9 @@ TEST_P(Disks, NorIfItWasReplacedUnderTheNextOwner) {
 TEST_P(Disks, AnOldCopyIsRefusedOnceTheLogHasComeRound) {
   BeginWithOneCopy(/*drives=*/1);
   PutUntil([&] { return !holder->Holds(version); });
-  sim->RunFor(kCheckpointed);
+  const Stamp evicted = StampAt(Head("k").checkpoint().epoch(), Owner("k").loops.front()->Now());
+  Until([&] { return wire::StampOf(Head("k").checkpoint()) > evicted; });
+  sim->RunFor(1s);
   const uint64_t tombstones = Total(&Stats::tombstones);
   LoseAndReplace([] {});
   EXPECT_EQ(Total(&Stats::tombstones), tombstones);
