@@ -1055,8 +1055,8 @@ BUGS = [
     Bug(
         "clear: no tombstone after the pass",
         "src/meta/index/clears.cc",
-        "catalog_.tenure().tombstones().Add( job.prefix, job.before, /*of_put=*/false, lifetime_",
-        "catalog_.tenure().log().WhenCounted(lifetime_",
+        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, std::move(answer));",
+        "catalog_.tenure().log().WhenCounted(std::move(answer));",
     ),
     Bug(
         "clear: it does not wait for a node that may hold any key",
@@ -1320,8 +1320,8 @@ BUGS = [
     Bug(
         "restarts: what was being read is forgotten",
         "src/node/store.cc",
-        "if (being_read) record",
-        "if (being_read && false) record",
+        "if (being_read) replica",
+        "if (being_read && false) replica",
     ),
     Bug(
         "disks: saves take the budget of a move that is due",

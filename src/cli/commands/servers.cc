@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "base/ids.h"
 #include "cli/commands.h"
@@ -215,7 +216,7 @@ Status RunNode(const NodeOptions& options) {
         fmt::format("the memory that was kept for this node has objects of the pool {}, and not of {}",
                     FormatPoolId(owner), FormatPoolId(config.pool_id)));
   }
-  (*node)->Join(std::move(memory));
+  (*node)->Join(std::move(memory), [] { std::this_thread::sleep_for(1ms); });
 
   const bool may_restart = AwaitStop(**node, process->stop) != SIGINT && !options.custodian.empty() &&
                            HasCustodian(options.custodian);

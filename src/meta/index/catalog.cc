@@ -172,6 +172,11 @@ bool Catalog::SuccessorIsListing(const NodeInfo& node) const {
   return successor != nullptr && successor->heartbeat.has_disks() && !attached(successor->id);
 }
 
+bool Catalog::IsThereToRemove(const Entry& entry) const {
+  return entry.phase != Entry::kRetiring && !HasExpired(entry) &&
+         entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) > 0;
+}
+
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;

@@ -184,6 +184,7 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Pool& pool, int sha
       Merge(shard, found.control.shards(i));
     }
     *shard.mutable_last_lease() = shard.synced();
+    shard.set_new_run(true);
   }
   return !taken_.empty() ? std::optional(inherited) : std::nullopt;
 }

@@ -303,7 +303,7 @@ TEST(KeptMemory, AnotherFormatOrAddressIsRefusedWithTheReason) {
   KeptMemory memory = old.Save();
   memory.front() = MemoryWith(BytesOf(memory.front()).replace(8, 1, 1, char{99}));
   EXPECT_EQ(successor.Restore(std::move(memory)).status().message(),
-            "its index has format 99, and this release reads 1 and 2");
+            "its index has format 99, and this release reads 1 to 3");
   EXPECT_TRUE(successor.Sound().empty());
 }
 

@@ -475,7 +475,9 @@ TEST_P(Disks, NorIfItWasReplacedUnderTheNextOwner) {
 TEST_P(Disks, AnOldCopyIsRefusedOnceTheLogHasComeRound) {
   BeginWithOneCopy(/*drives=*/1);
   PutUntil([&] { return !holder->Holds(version); });
-  sim->RunFor(kCheckpointed);
+  const Stamp evicted = StampAt(Head("k").checkpoint().epoch(), Owner("k").loops.front()->Now());
+  Until([&] { return wire::StampOf(Head("k").checkpoint()) > evicted; });
+  sim->RunFor(1s);
   const uint64_t tombstones = Total(&Stats::tombstones);
   LoseAndReplace([] {});
   EXPECT_EQ(Total(&Stats::tombstones), tombstones);
@@ -1137,6 +1139,18 @@ TEST_P(Disks, OneThatIsSilentForLessThanALeaseCausesNoMiss) {
     ASSERT_NE(Read("k").status.code(), Code::kMiss);
   EndSilence();
   ExpectServed(*holder);
+}
+
+// A known issue. Its node reports those replicas as lost, so the owner forgets them.
+TEST_P(Disks, ARemoveStillSaysFalseOfWhatOnlyAHeldOneHas) {
+  BeginWithOneCopy(/*drives=*/1);
+  Silence();
+  AwaitMissForSilence();
+  const Call& remove = Remove("k");
+  EXPECT_TRUE(remove.ok() && !remove.yes) << remove.ToString();
+  EndSilence();
+  Until([&] { return HeldDrives() == 0; });
+  EXPECT_CODE(Read("k", 0, 15s), kMiss);
 }
 
 TEST_P(Disks, ASilentOneIsHeldAndThenServedAgainButForWhatWasChanged) {
