@@ -178,7 +178,8 @@ class LocalPool:
 
         def reason() -> str:
             with self.connect() as client:
-                return client.status()["halted"]
+                status = client.status()
+                return status["advice"][0] if status["halted"] else ""
 
         return eventually(reason, despite=TRANSIENT)
 

@@ -256,14 +256,14 @@ struct PoolStatus {
   // Every shard is being served, every meta server that answered sees the same nodes as up, and `awaited` is
   // empty.
   bool serving = false;
+  bool halted = false;  // A meta server cannot trust its ledger. The first advice says why, and what to do.
   std::vector<MetaStatus> metas;
   std::vector<NodeStatus> nodes;
   // Silent meta servers that removes and puts of earlier keys wait for. See Client::Forget.
   std::vector<std::string> awaited;
   std::vector<NamespaceStatus> namespaces;  // Those that the token names, the largest first.
   std::vector<TierStatus> tiers;
-  std::vector<std::string> advice;  // On sizing, for people.
-  std::string halted;  // Why a meta server cannot trust its ledger, and what to do. Empty if all can.
+  std::vector<std::string> advice;  // For people.
 };
 
 }  // namespace rangewell

@@ -92,7 +92,7 @@ Status AwaitServing(const RecoverCommand& command, const meta::RecoveryOptions& 
     if (keep_trying().ok()) continue;
     return {Code::kTimeout,
             "the plan was carried out, but the pool does not serve yet: " +
-                (pool.ok() && !pool->halted.empty() ? pool->halted : "see `rangewell status`")};
+                (pool.ok() && pool->halted ? pool->advice.front() : "see `rangewell status`")};
   }
 }
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/json.h"
 #include "base/time.h"
@@ -72,7 +73,7 @@ std::string Tiers(const PoolStatus& pool) {
              : "-"});
   }
   std::string text = Format(tiers);
-  for (const std::string& advice : pool.advice) text += advice + "\n";
+  for (const std::string& advice : pool.advice | std::views::drop(pool.halted ? 1 : 0)) text += advice + "\n";
   return text;
 }
 
@@ -114,11 +115,11 @@ std::string Format(PoolStatus pool) {
   }
   const bool serving = pool.serving && std::ranges::any_of(pool.nodes, &NodeStatus::up);
   return fmt::format("Pool {}: {}, {} shards, {} replicas by default\n", pool.pool_id,
-                     serving               ? "serving"
-                     : pool.halted.empty() ? "not fully serving"
-                                           : "halted",
+                     serving        ? "serving"
+                     : !pool.halted ? "not fully serving"
+                                    : "halted",
                      pool.shards, pool.replicas) +
-         Totals(pool) + (pool.halted.empty() ? "" : "\nA meta server says that " + pool.halted + ".\n") +
+         Totals(pool) + (pool.halted ? "\n" + pool.advice.front() + "\n" : "") +
          (pool.awaited.empty() ? "" : "\nChanges wait: " + wire::AdviceToForget(pool.awaited) + "\n") +
          Tiers(pool) + Namespaces(pool) + Format(metas) + Format(nodes) + "\nNodes report once a second.\n";
 }

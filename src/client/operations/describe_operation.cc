@@ -99,6 +99,7 @@ PoolStatus DescribeOperation::Combine() const {
   std::set<std::set<std::string_view>> views_of_nodes_up;
   std::set<std::string> awaited;
   std::set<std::string> unproved;
+  std::string halted;
   uint32_t served = 0;
   std::pair<size_t, uint64_t> best_informed;
   for (size_t index = 0; index < servers_.size(); ++index) {
@@ -106,7 +107,7 @@ PoolStatus DescribeOperation::Combine() const {
     const auto& description = descriptions_[index];
     if (!description) continue;
     meta.up = true;
-    if (!description->halted().empty()) status.halted = description->halted();
+    if (!description->halted().empty()) halted = description->halted();
     if (map_.pool_id() == 0) status.pool_id = fmt::format("{:016x}", description->map().pool_id());
     meta.shards = description->shards_served();
     meta.objects = description->objects();
@@ -143,7 +144,9 @@ PoolStatus DescribeOperation::Combine() const {
   }
   for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
   status.awaited.assign(awaited.begin(), awaited.end());
-  status.serving = status.halted.empty() && Balanced(map_) && served == status.shards &&
+  status.halted = !halted.empty();
+  if (status.halted) status.advice.insert(status.advice.begin(), "A meta server says that " + halted + ".");
+  status.serving = !status.halted && Balanced(map_) && served == status.shards &&
                    views_of_nodes_up.size() == 1 && awaited.empty();
   return status;
 }
