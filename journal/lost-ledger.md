@@ -15,7 +15,7 @@ They are replaced by one rule: **a server that cannot trust its ledger halts, an
 | `recover` writes one map, and owners begin the logs | Writing 256 logs from the tool | It is one guarded transaction, so a `recover` that dies leaves nothing half done |
 | Epochs of generation n begin at n << 32 | Epochs from the date | A wrong date had undone removes |
 | The map lists the stocks that it admits | Orders sent to each node | An order cannot be lost, or be obeyed without the map. A node that was cut off in between still finds it |
-| A stock is named by its run or drive and its stamps | By its address or drive | An order to keep a disk must not cover an older copy of it |
+| A stock is named by its run or process, its drive and its stamps | By its address or drive | An order to keep a disk must not cover an older copy of it |
 | The fence comes after the operator agrees | Fencing first | The fence ends the leases, which are the proof, and so stops reads |
 | Any stock of an earlier generation stays out, and halts nothing | Generations that name their parents | The model showed no use for parents |
 | The new log has one nameless view | A log that names the proved runs | It was there already, and makes changes wait out the old leases. Its price is a tombstone for every change until `forget absent` |
@@ -52,6 +52,8 @@ The tester was a model that wrote none of this.
 
 - **`recover` with a mistyped `--ledger` stopped all reads.** It made that file, fenced the servers, and waited for them in vain, while the leases that were its proof ran out. It now first writes a *knock*, and fences only once a server has read it.
 - **Leases that ran out while the operator read the plan cost every node its proof.** `recover` wrote the map all the same, and so threw away the roll call that would have proved them. It now writes nothing, and asks to be run again. The audit found this too.
+- **An order to drop one node's disk destroyed its copy on another node too,** since both had one name. The name now depends on the process that answers.
+- A client kept the map of a stray server on the old ledger, whose version was higher. It now compares generations first.
 - A drive that stayed out counted as failing, and the alert's advice was to replace it.
 - Not mended: a pool that has served from a rollback which nobody saw, and then halts, goes on serving reads from it. Stopping the polls would take a second kind of halt in the map.
 - `recover` on a sound ledger said that all was well, while the servers were halted on another.

@@ -442,7 +442,8 @@ void Router::Adopt(wire::Message& message) {
   const bool gone_back = proven_ && !message.unconfirmed() &&
                          wire::Fingerprint(map) != wire::Fingerprint(map_) &&
                          loop_.Now() > adopted_at_ + kTakeoverWait;
-  if (!first_proven && !gone_back && SamePool(map, map_) && map.version() <= map_.version()) return;
+  const auto age = [](const wire::PoolMap& of) { return std::pair(of.generation().number(), of.version()); };
+  if (!first_proven && !gone_back && SamePool(map, map_) && age(map) <= age(map_)) return;
   adopted_at_ = loop_.Now();
   const wire::PoolMap before = std::exchange(map_, std::move(map));
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };

@@ -95,8 +95,10 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
       "those nodes are proved to have missed no change.\n",
       survey.pool_id, decision.why_halted, survey.servers.size(), survey.nodes.size(), proof.proved.size());
   if (proof.shards == 0)
-    text += fmt::format("None of those nodes remembers the pool, so it will be empty, with {} shards.\n",
-                        decision.map.shards_size());
+    text += fmt::format(
+        "None of those nodes remembers the pool, so it will be empty, with {} shards. If any of its nodes or "
+        "disks may still come, start one first, or give its number as --shards.\n",
+        decision.map.shards_size());
   if (proof.two_histories) text += "The nodes have followed two histories, so neither proves anything.\n";
   for (const auto& [address, roll] : survey.nodes) {
     if (!decision.unproved.empty() && roll.memory().generation().id() != proof.generation.id())
@@ -134,11 +136,13 @@ Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess) 
   if (stored.map && decision.why_halted.empty()) {
     decision.why_halted = stored.map->halted();
     if (decision.why_halted.empty()) {
-      if (std::ranges::count(survey.servers, "", &wire::ServerRoll::halted) == 0) {
+      const auto goes_by_it = [&](const wire::ServerRoll& server) {
+        return server.halted().empty() && server.map().generation().id() == stored.map->generation().id();
+      };
+      if (std::ranges::none_of(survey.servers, goes_by_it)) {
         return Status(Code::kUnavailable,
-                      fmt::format("this ledger is sound, but the meta servers are halted, since {}: give "
-                                  "them this ledger, or check --ledger",
-                                  survey.servers.front().halted()));
+                      "this ledger has no fault, but no meta server goes by it: check --ledger, or give them "
+                      "this ledger");
       }
       decision.map = *stored.map;
       const wire::Generation& generation = stored.map->generation();

@@ -6,7 +6,7 @@
 
 namespace rangewell::node {
 
-// `drive` is the drive's id, or 0 for memory.
+// `drive` tells it from any other drive, or is 0 for memory.
 wire::Stock StockOf(const kept::Control& control, uint64_t replicas, uint64_t drive = 0);
 
 bool IsIn(const kept::Control& control, const wire::Generation& generation);

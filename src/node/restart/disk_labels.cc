@@ -30,17 +30,17 @@ bool AreOfOneGeneration(const kept::Control& one, const kept::Control& other) {
          one.shards_size() == other.shards_size();
 }
 
-wire::Stock StockOn(const storage::DiskLog& log, const kept::Control& label, size_t replicas) {
-  wire::Stock stock = StockOf(label, replicas, log.id());
+wire::Stock StockOn(const storage::DiskLog& log, const kept::Control& label, size_t replicas, uint64_t salt) {
+  wire::Stock stock = StockOf(label, replicas, log.id() ^ salt);
   stock.set_drive(log.name());
   return stock;
 }
 
 // Lets the label enter the server's generation if that admits it. False if its replicas must go.
 bool KeepsReplicas(const storage::DiskLog& log, kept::Control& label, size_t replicas,
-                   const wire::MetaHeartbeat& server) {
+                   const wire::MetaHeartbeat& server, uint64_t salt) {
   if (replicas == 0 || IsIn(label, server.generation())) return true;
-  const Entry entry = EntryOf(StockOn(log, label, replicas), label, server);
+  const Entry entry = EntryOf(StockOn(log, label, replicas, salt), label, server);
   if (entry > Entry::kEmpty) Enter(label, server.generation(), entry);
   if (entry == Entry::kEmpty)
     spdlog::warn("dropping the {} replicas on {}, as an operator has ordered", replicas, log.name());
@@ -123,20 +123,22 @@ void DiskLabels::Describe(wire::NodeHeartbeat& heartbeat) const {
 }
 
 void DiskLabels::ListApart(google::protobuf::RepeatedPtrField<wire::Stock>& stocks) const {
-  for (const Found& found : found_) *stocks.Add() = StockOn(*found.log, found.control, found.replicas);
+  for (const Found& found : found_) *stocks.Add() = StockOn(*found.log, found.control, found.replicas, salt_);
   for (const Drive& drive : drives_) {
     if (drive.held && !drive.held->listings.empty())
-      *stocks.Add() = StockOn(*drive.log, drive.held->control, drive.held->listings.size());
+      *stocks.Add() = StockOn(*drive.log, drive.held->control, drive.held->listings.size(), salt_);
   }
 }
 
 void DiskLabels::TakeAdmissions(const wire::MetaHeartbeat& server) {
   for (Found& found : std::exchange(found_, {})) {
-    KeepsReplicas(*found.log, found.control, found.replicas, server) ? found_.push_back(std::move(found))
-                                                                     : disk_.Disown(*found.log);
+    KeepsReplicas(*found.log, found.control, found.replicas, server, salt_)
+        ? found_.push_back(std::move(found))
+        : disk_.Disown(*found.log);
   }
   for (Drive& drive : drives_) {
-    if (drive.held && !KeepsReplicas(*drive.log, drive.held->control, drive.held->listings.size(), server))
+    if (drive.held &&
+        !KeepsReplicas(*drive.log, drive.held->control, drive.held->listings.size(), server, salt_))
       drive.held->listings.clear();
   }
 }

@@ -101,6 +101,7 @@ class DiskLabels {
   io::Loop& loop_;
   Store::Disk& disk_;
   const uint64_t pool_id_;
+  const uint64_t salt_ = loop_.Random();  // In its drives' names as stocks, so that no order covers a copy.
   const Hooks hooks_;
   const std::vector<storage::DiskLog*> logs_;
   std::vector<Drive> drives_;  // One for each.

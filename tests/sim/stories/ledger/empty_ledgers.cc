@@ -170,6 +170,27 @@ TEST_P(EmptyLedger, GoingBackToTheOldLedgerAfterARecoveryUndoesNoChange) {
   for (int i = 0; i < 40; ++i, sim->RunFor(1s)) Read("k", 1);  // The checks see each answer.
 }
 
+TEST_P(EmptyLedger, AnOrderToDropACopyOfADiskSparesItsOriginal) {
+  BeginWithADisk();
+  Program& second = sim->AddNode();
+  sim->AddNode();
+  sim->RunFor(5s);
+  sim->Kill(first()), sim->Kill(second);
+  second.media = first().media;
+  sim->ReplaceLedger({});
+  Recover();
+  sim->Start(first()), sim->Start(second);
+  Until([&] { return StaysOutWith(first(), version) && StaysOutWith(second, version); });
+  sim->RunFor(3s);
+  ASSERT_TRUE(sim->Recover(meta::RecoveryOptions::kDrop, {second.address}).ok());
+  sim->RunFor(5s);
+  EXPECT_FALSE(StaysOutWith(second, version));
+  EXPECT_TRUE(StaysOutWith(first(), version));
+  RecoverAndKeep();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
 TEST_P(EmptyLedger, ADiskThatStaysOutKeepsItsObjectsWhileItsNodeServesOthers) {
   BeginWithADisk();
   sim->AddNode();
