@@ -88,7 +88,7 @@ def test_each_alert_is_tested_and_explained():
 
 
 def test_prometheus_scrapes_a_pool_and_notices_trouble(start_pool, start_prometheus):
-    cluster = start_pool(nodes=2)
+    cluster = start_pool(nodes=2, disk_size="128MiB")
     for name in cluster.processes:
         promtool("check", "metrics", input=cluster.get(name, "/metrics")[1].encode())
     query = start_prometheus(cluster)
