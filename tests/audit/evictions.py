@@ -55,7 +55,7 @@ def read_drive_crashes(pool: Cluster, rng: Random) -> None:
             require(pool.await_ready(pool.nodes), "the node is back")
         _turn_over(pool, f"crash{crash}.", used, rng.randint(3, 6))
     require(pool.metric(pool.nodes, "node_disk_evictions_total"), "the drive is overwritten")
-    finish(pool, calm=0)
+    finish(pool, calm=11)  # Until then the last run that crashed counts as a holder.
 
 
 @scenario("puts_beside_drive", cores=1, seconds=35, memory="64MiB", disk="256MiB", **ALONE)

@@ -43,12 +43,16 @@ class Stay:
 
 
 def stays(history: History) -> Iterator[Stay]:
-    """Of the keys that were put once, until a user may have ended them. A miss during a fault proves nothing."""
+    """Of the keys that were put once, until a user may have ended them. A miss during a fault proves nothing.
+
+    After a crash, misses wait for a lease. So one dates from when the key became unavailable, if it stayed so.
+    """
     for key, versions in history.versions_of_key.items():
         if len(versions) != 1 or versions[0].put.outcome != "ok":
             continue
         version = versions[0]
         stay = Stay(version, [version.put], [version.put], version.put)
+        absent = None
         for op in sorted(history.by_key[key], key=lambda op: op.start):
             if op.end > history.first_remove.get(key, NEVER) or history.given_up(version, op.end):
                 break
@@ -57,10 +61,13 @@ def stays(history: History) -> Iterator[Stay]:
                 continue
             stay.uses += [op] * op.got_bytes
             if op.outcome == "ok":
-                stay.found = op
-            elif op.outcome == "miss" and (op.objects == 1 or op.op != "read") and op.named is None:
-                if not history.faults_during(op.start, op.end):
-                    stay.miss = op
+                stay.found, absent = op, None
+            elif op.outcome in ("miss", "unavailable") and (op.objects == 1 or op.op != "read") and op.named is None:
+                if history.faults_during(op.start, op.end) or "fail_fast" in op.options and op.outcome != "miss":
+                    continue
+                absent = absent or op
+                if op.outcome == "miss":
+                    stay.miss = absent
                     break
         yield stay
 
