@@ -54,6 +54,7 @@ The tester was a model that wrote none of this.
 - **Leases that ran out while the operator read the plan cost every node its proof.** `recover` wrote the map all the same, and so threw away the roll call that would have proved them. It now writes nothing, and asks to be run again. The audit found this too.
 - **An order to drop one node's disk destroyed its copy on another node too,** since both had one name. The name now depends on the process that answers.
 - A client kept the map of a stray server on the old ledger, whose version was higher. It now compares generations first.
+- After a crash of everything, `status` said *serving* for the 11 s in which the old runs' leases held up every miss. A shard now counts as served only once it can say *miss*.
 - A drive that stayed out counted as failing, and the alert's advice was to replace it.
 - Not mended: a pool that has served from a rollback which nobody saw, and then halts, goes on serving reads from it. Stopping the polls would take a second kind of halt in the map.
 - `recover` on a sound ledger said that all was well, while the servers were halted on another.

@@ -652,7 +652,7 @@ wire::Description Server::Describe() {
   std::set<std::string> awaited;
   std::set<uint64_t> left_out;
   shards_->ForEach([&](Shard& shard) {
-    bool served = membership_->confirmed() && !logs_stalled() && shard.HeardFromAllNodes();
+    bool served = membership_->confirmed() && !logs_stalled() && shard.Serves();
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
     description.set_objects(description.objects() + shard.objects());
     description.set_under_replicated(description.under_replicated() + shard.census().under_replicated);

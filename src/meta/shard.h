@@ -23,6 +23,8 @@ class Shard {
   AbsentHolders& absent_holders() { return absent_holders_; }
   bool open() const { return tenure_.open(); }
   bool HeardFromAllNodes();
+  // It can say that a key is absent.
+  bool Serves() { return HeardFromAllNodes() && !catalog_.UnheardOf(nullptr).awaited; }
   Time last_inventory() const { return last_inventory_; }  // When it ended.
 
   // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.

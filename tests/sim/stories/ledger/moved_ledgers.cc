@@ -181,6 +181,14 @@ TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedWaitsOnlyALease) {
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 7s + kLeaseWait)).yes);
 }
 
+TEST_P(MovedLedger, APoolThatHasCrashedIsServingOnlyOnceItCanSayMiss) {
+  Begin();
+  RestartMetas();
+  for (Program& node : sim->nodes()) Restart(node);
+  sim->AwaitServing();
+  EXPECT_CODE(Read("never put"), kMiss);
+}
+
 // This cannot be won: the old file is as it was, and its server hears no node that knows of the move.
 TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
   Begin({.metas = 1});
