@@ -75,15 +75,22 @@ void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string>
   tool.recovery->Plan([this, &tool, options, end](const Result<RecoveryPlan>& plan) {
     if (plan.ok()) pool_.Tell("recover says:\n" + plan->text);
     if (!plan.ok() || plan->step != RecoveryPlan::kReady) return end(plan);
+    const auto drops = [options, plan](const Program& node) {
+      return options.unproved == RecoveryOptions::kDrop &&
+             std::ranges::count(plan->unproved, node.address) > 0 &&
+             (options.only.empty() || std::ranges::count(options.only, node.address) > 0);
+    };
     for (Program& node : pool_.nodes()) {
-      if (options.unproved == RecoveryOptions::kDrop &&
-          std::ranges::count(plan->unproved, node.address) > 0 &&
-          (options.only.empty() || std::ranges::count(options.only, node.address) > 0))
-        node.ordered_to_drop = node.first_process;
+      if (drops(node)) node.ordered_to_drop = node.first_process;
     }
     recoveries_ += plan->halted ? 1 : 0;
     orders_ += plan->unproved.empty() ? 0 : 1;
-    tool.recovery->CarryOut([end, plan](const Status& status) { end(status.ok() ? plan : status); });
+    tool.recovery->CarryOut([this, end, plan, drops](const Status& status) {
+      for (Program& node : pool_.nodes()) {  // An order ends with its generation.
+        if (status.ok() && plan->halted && !drops(node)) node.ordered_to_drop = nullptr;
+      }
+      end(status.ok() ? plan : status);
+    });
   });
 }
 

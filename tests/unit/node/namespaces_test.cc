@@ -132,7 +132,7 @@ TEST_F(NamespacesTest, ANodeWithoutDisksCountsItsCopiesAgainstALoweredQuota) {
 TEST_F(NamespacesTest, ALonePutOfMostOfTheNodeIsStillTaken) {
   Put("small", 100);
   EXPECT_TRUE(Fill("large", 200 * kSize));
-  EXPECT_LT(Of("small").replicas, 100U);  // A known issue.
+  EXPECT_LT(Of("small").replicas, 100U);
 }
 
 // A known issue.

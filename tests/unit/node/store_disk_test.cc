@@ -163,6 +163,7 @@ TEST_F(StoreWithDisk, FailedWritesAndReadsCostOnlyHits) {
   PushOut(unsaved);
   EXPECT_FALSE(Has(unsaved));
   const uint64_t errors = store_->disk_counters()->errors;
+  EXPECT_GT(errors, 0U);
   EXPECT_LE(errors, 16U);
   PushOut(Put());
   EXPECT_EQ(store_->disk_counters()->errors, errors);  // It rests.

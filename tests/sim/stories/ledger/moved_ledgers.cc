@@ -27,6 +27,7 @@ class MovedLedger : public LostLedger {
     LedgerService& old = Copy();
     std::swap(old.id, sim->ledger().id);
     sim->ledger().tampered = true;
+    ++moves_;
     Attend();
     return old;
   }
@@ -73,7 +74,10 @@ class MovedLedger : public LostLedger {
       StartOn(i, nullptr);
     }
     Story::TearDown();
+    EXPECT_LE(sim->on_call().recoveries(), moves_);  // Any other halt was a false one.
   }
+
+  uint64_t moves_ = 0;
 
  private:
   std::optional<LedgerService> other_;
@@ -307,6 +311,7 @@ TEST_P(MovedLedger, ANodeFollowsThoughItSleptThroughTwoMoves) {
     StopMetas();
     ++sim->ledger().id;
     sim->ledger().tampered = true;
+    ++moves_;
     Attend();
     StartOn(0, nullptr);
     UntilRecovered();
