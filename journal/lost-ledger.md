@@ -59,6 +59,31 @@ The tester was a model that wrote none of this.
 - Not mended: a pool that has served from a rollback which nobody saw, and then halts, goes on serving reads from it. Stopping the polls would take a second kind of halt in the map.
 - `recover` on a sound ledger said that all was well, while the servers were halted on another.
 
+It found no loss and no revival in 92 rounds of random faults with a sound ledger, 86 of wipes, copies, damage and rollbacks, and 10 recoveries under 53,000 changes. It did not try Helm, TLS or partitions.
+
+## What a review found
+
+Another model read the changed tests and checkers.
+
+- An order to drop excused that node's drops in every later generation. It now ends with its own.
+- In a pool with drives, one fault of the ledger excused every later halt. Now only those for which a node brings the evidence are excused for that long.
+- The stories of moved ledgers let the operator recover any halt. They now count the recoveries.
+- **Two new faults were stated as limits, and are known issues.** A node drops its memory when another has had its address for ten minutes. And a successor still helps to close a view, which the model does not allow.
+- `ANodeIsStillBehindAfterAnInventoryThatBrokeOff` was retimed without a cause. One of its two seeds still fails when a node does not stay behind.
+
+## Seeds
+
+These ran on successive builds of the work, and the later runs repeat some seeds of the earlier.
+
+| Kind | Seeds | Failed |
+| --- | --- | --- |
+| Ordinary, hard, with disks and managed, before the last fixes of eviction and repair | 6,700 | A needless repair (1730), and a read of 1 s that timed out just after a node was cut off (10000575, not traced) |
+| The same, after them | 8,000 | None |
+| With lost ledgers, before them | 1,000 | A needless repair (50000751) |
+| With lost ledgers, after them | 9,000 | Five needless repairs (50100542, 50101926, 50103021, 50105412, 50105606), not traced. In 50105899 the simulated operator gave no order for 57 s |
+
+None gave a wrong answer or lost an object.
+
 ## What cannot be won
 
 - **A ledger that goes back in place while nobody is left to tell.** A copy or a restore by etcd's tool has another identity, and halts the pool. A snapshot of the whole machine does not.
