@@ -15,15 +15,16 @@ The audit excused any miss in a full pool whose last replica a node had logged a
 
 Violations, with seed 1 on one core of a busy machine. No other check failed in any of these runs.
 
-| Scenario | `af5ea743` | `4b45f726`, with the drives' and the saves' fixes |
-| --- | --- | --- |
-| `read_drive` | 79 | 0 |
-| `read_drive_crashes` | 2 | 0 |
-| `puts_beside_drive` | 41 | 0 |
-| `reads_stop` | 40 | 40: that commit has no fix for it |
+| Scenario | `af5ea743` | `4b45f726`, with the drives' and the saves' fixes | `f908f040` |
+| --- | --- | --- | --- |
+| `read_drive` | 79 | 0 | 0 |
+| `read_drive_crashes` | 2 | 0 | 0 |
+| `puts_beside_drive` | 41 | 0 | 0 |
+| `reads_stop` | 40 | 40: that commit has no fix for it | 0 |
 
 ## Wrong guesses
 
 - The first `read_drive` put 8 MiB/s into 8 MiB of memory, and `af5ea743` passed it. Saves overtake the moves only while some are waiting, so it now has bursts, and four times the memory.
 - The excuse for drives that fall behind first added up the puts' durations. One `put_many` then counted once for each key, and hid 34 of the 41 losses. It now counts the time during which any slow put was under way.
 - The pairs first included objects that were put after the miss, which made 29 false violations. The self-test has this case and the one before.
+- Once misses waited out a crashed run's lease, a busy drive had gone round by the time that a loss showed as one, and the model would have excused it. It now dates a loss from when the key became *unavailable*.
