@@ -21,8 +21,7 @@ class RecoveryRun {
   }
 
   Result<meta::RecoveryPlan> Plan() {
-    return session_.Await<Result<meta::RecoveryPlan>>(
-        [this](auto done) { recovery_->Plan(std::move(done)); });
+    return session_.Await<Result<meta::RecoveryPlan>>([this](const auto& done) { recovery_->Plan(done); });
   }
 
   Status CarryOut(const meta::RecoveryPlan& plan) {
