@@ -61,6 +61,12 @@ The tester was a model that wrote none of this.
 
 It found no loss and no revival in 92 rounds of random faults with a sound ledger, 86 of wipes, copies, damage and rollbacks, and 10 recoveries under 53,000 changes. It did not try Helm, TLS or partitions.
 
+A second tester ran the reproductions of the known losses on the merged build, and tried the seams between their fixes.
+
+- After a recovery, a drain succeeded beside a bare mount point, and left 193 of 389 objects behind. A blank drive now counts as a skipped one does.
+- A SIGTERM during a restart with less memory lost all that had just gone to the disk, in one lap of 20, since the stop came before the timer that ends the disks' recovery. It now ends at once if every scan has.
+  A node with a second drive that is still being scanned has the window yet.
+
 ## What a review found
 
 Another model read the changed tests and checkers.

@@ -7,6 +7,29 @@ namespace rangewell::sim {
 using meta::RecoveryOptions;
 using meta::RecoveryPlan;
 
+namespace {
+
+void CarryOut(Pool& pool, meta::Recovery& recovery, const RecoveryOptions& options, const RecoveryPlan& plan,
+              const std::function<void(Result<RecoveryPlan>)>& done) {
+  const auto drops = [options, plan](const Program& node) {
+    return options.unproved == RecoveryOptions::kDrop &&
+           std::ranges::count(plan.unproved, node.address) > 0 &&
+           (options.only.empty() || std::ranges::count(options.only, node.address) > 0);
+  };
+  for (Program& node : pool.nodes()) {
+    if (drops(node)) node.ordered_to_drop = node.first_process;
+  }
+  recovery.CarryOut([&pool, done, plan, drops](const Status& status) {
+    if (!status.ok()) return done(status);
+    for (Program& node : pool.nodes()) {  // An order ends with its generation.
+      if (plan.halted && !drops(node)) node.ordered_to_drop = nullptr;
+    }
+    done(plan);
+  });
+}
+
+}  // namespace
+
 void Operator::Attend(bool patient) {
   patient_ = patient;
   if (!std::exchange(attending_, true)) LookSoon();
@@ -75,22 +98,9 @@ void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string>
   tool.recovery->Plan([this, &tool, options, end](const Result<RecoveryPlan>& plan) {
     if (plan.ok()) pool_.Tell("recover says:\n" + plan->text);
     if (!plan.ok() || plan->step != RecoveryPlan::kReady) return end(plan);
-    const auto drops = [options, plan](const Program& node) {
-      return options.unproved == RecoveryOptions::kDrop &&
-             std::ranges::count(plan->unproved, node.address) > 0 &&
-             (options.only.empty() || std::ranges::count(options.only, node.address) > 0);
-    };
-    for (Program& node : pool_.nodes()) {
-      if (drops(node)) node.ordered_to_drop = node.first_process;
-    }
     recoveries_ += plan->halted ? 1 : 0;
     orders_ += plan->unproved.empty() ? 0 : 1;
-    tool.recovery->CarryOut([this, end, plan, drops](const Status& status) {
-      for (Program& node : pool_.nodes()) {  // An order ends with its generation.
-        if (status.ok() && plan->halted && !drops(node)) node.ordered_to_drop = nullptr;
-      }
-      end(status.ok() ? plan : status);
-    });
+    CarryOut(pool_, *tool.recovery, options, *plan, end);
   });
 }
 

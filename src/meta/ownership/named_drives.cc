@@ -183,7 +183,8 @@ std::vector<uint64_t> NamedDrives::LongLeftOut() const {
 // Just after a restart, the node's earlier run may still count as up, and the last update is out of date.
 bool NamedDrives::OutlastsDrainOf(const NodeInfo& node) const {
   if (!node.up() || !IsDrained(node)) return false;
-  if (node.heartbeat.unread_drives() > 0 && log_.draft().HasUnnamed()) return true;  // A lost log named it.
+  const bool may_lack_one = node.heartbeat.unread_drives() > 0 || node.heartbeat.blank_drive();
+  if (may_lack_one && log_.draft().HasUnnamed()) return true;  // A lost log named it.
   const NodeList::Drives running = DrivesOf(services_.roster, [&](const NodeInfo& each) {
     return &each == &node ||
            (each.up() && each.address() != node.address() && each.heartbeat_at > node.started);

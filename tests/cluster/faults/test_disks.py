@@ -145,7 +145,7 @@ def await_hits(pool: rangewell.Pool, objects: dict[str, bytes], at_least: float)
     eventually(lambda: len(hits(pool, objects)) >= at_least)
 
 
-def test_the_replica_log_takes_back_an_eviction_that_a_disk_made_good(
+def test_the_replica_log_leaves_no_object_evicted_that_a_disk_has_kept(
     start_pool: Callable[..., LocalPool], disks: Path
 ) -> None:
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
@@ -160,7 +160,7 @@ def test_the_replica_log_takes_back_an_eviction_that_a_disk_made_good(
         lines = [json.loads(line) for line in (disks / "log").read_text().splitlines()]
         last = {line["key"].removeprefix("default/"): line["event"] for line in lines}
         held = eventually(lambda: [set(pool.keys())], despite=TRANSIENT)[0]
-    assert {event for key, event in last.items() if key in held} == {"recovered"}
+    assert len(held) == 80 and {event for key, event in last.items() if key in held} <= {"recovered"}
 
 
 def test_a_restart_keeps_memory_and_disks(start_pool, disks):

@@ -194,6 +194,29 @@ def test_with_less_memory_the_rest_go_to_its_disk(start_pool: StartPool) -> None
         assert_readable(cluster, dict(list(objects.items())[:30]))
 
 
+def test_nor_does_a_stop_in_mid_start_lose_those(start_pool: StartPool) -> None:
+    """The stop races with the end of the disk's recovery, so this takes several turns."""
+    cluster = start_pool(**ONE_NODE, memory="32MiB")
+    objects, log = fill(cluster, 60), cluster.directory / "node-0.log"
+    cluster.terminate(NODE)
+    with tempfile.TemporaryDirectory(dir=Path(PROGRAM).parent) as disk:
+        cluster.processes[NODE]["argv"] += ["--disk", disk, "--disk-size", "256MiB"]
+        cluster.processes[NODE]["argv"][:0] = [
+            "chrt",
+            "--batch",
+            "0",
+        ]  # A thread that is woken then waits its turn.
+        for turn, memory in enumerate([16, 12, 8, 6], start=1):
+            set_flag(cluster, "--memory", memory * MIB)
+            cluster.restart(NODE)
+            deadline = time.monotonic() + PATIENCE
+            while log.read_text().count("copies what it kept") < turn:  # `eventually` would look too seldom.
+                assert time.monotonic() < deadline
+            cluster.terminate(NODE)
+        start(cluster)
+        assert_readable(cluster, objects)
+
+
 def test_a_write_that_comes_before_the_memory_is_back_takes_none_of_it(start_pool: StartPool) -> None:
     cluster = start_pool(**ONE_NODE)
     objects = fill(cluster)

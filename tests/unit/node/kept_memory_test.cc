@@ -89,7 +89,7 @@ struct Process {
     return memory;
   }
 
-  Result<Restored> Restore(KeptMemory memory, const std::string& address = kAddress) {
+  Result<Restored> Restore(KeptMemory&& memory, const std::string& address = kAddress) {
     return RestoreMemory(std::move(memory), store, arena, address, nullptr);
   }
 

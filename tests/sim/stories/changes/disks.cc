@@ -1357,7 +1357,7 @@ TEST_P(Disks, ButNotForANodeThatHasRunBesideIt) {
 TEST_P(Disks, ADrainFailsBesideALeftOutDriveAfterAWipeToo) {
   const bool wiped = GetParam() <= 2;
   BeginWithOneCopy();
-  Program& moved = LeaveOutAtANewAddress(/*missing=*/1, /*blank=*/0);
+  Program& moved = LeaveOutAtANewAddress(/*missing=*/GetParam() % 2, /*blank=*/1 - GetParam() % 2);
   sim->RunFor(kCheckpointed);
   if (wiped) sim->ReplaceLedger({}), Recover();
   sim->RunFor(kCheckpointed);
