@@ -198,3 +198,9 @@ Under a sanitizer a worker keeps its two cores, and nothing runs beside tests th
 - **Another linker.** All 53 links of the release build take 8 s together.
 - **A larger compiler cache.** The simulator and its libraries under TSan are 290 MB of objects before compression, and ccache's default is 5 GB.
 - **One build for both ASan stages.** A suppression of the `vptr` check might replace `asan-starved`, and its compiling in a cold run. Not tried.
+
+### The whole run, timed
+
+One run of `4b6e37c2` on 32 cores, with 96% of its compilations cached, took **28:05**, where `af5ea743` took 43:39. The aim of 25 is missed.
+Its rounds took 10:10, 11:21 and 6:34. The first ends with `stories-tsan`, which still costs 127 core-minutes, and the second with the cluster tests under TSan.
+One test failed in it, since a planted bug's text had come to fit two lines.

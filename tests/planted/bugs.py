@@ -778,8 +778,8 @@ BUGS = [
     Bug(
         "disks: a drain at a new address succeeds while its node misses a drive",
         "src/meta/ownership/named_drives.cc",
-        "node.heartbeat.unread_drives() > 0 ||",
-        "",
+        "node.heartbeat.unread_drives() > 0 || (MayHaveLostDrives",
+        "(MayHaveLostDrives",
     ),
     Bug(
         "disks: a drain succeeds while its node's drive is left out",
