@@ -201,6 +201,7 @@ Under a sanitizer a worker keeps its two cores, and nothing runs beside tests th
 
 ### The whole run, timed
 
-One run of `4b6e37c2` on 32 cores, with 96% of its compilations cached, took **28:05**, where `af5ea743` took 43:39. The aim of 25 is missed.
+One run of `4b6e37c2` on 32 cores, with 96% of its compilations cached, took 28:05, where `af5ea743` took 43:39.
 Its rounds took 10:10, 11:21 and 6:34. The first ends with `stories-tsan`, which still costs 127 core-minutes, and the second with the cluster tests under TSan.
-One test failed in it, since a planted bug's text had come to fit two lines.
+One test failed in it, since a planted bug's text had come to fit two lines. That ended `make test` before its pass without shared memory.
+Run again, that stage took 10:57, so **a run that passes takes about 32 minutes,** and the aim of 25 is missed.
