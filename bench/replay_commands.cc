@@ -4,6 +4,7 @@
 
 #include "scenarios/chat/chat.h"
 #include "scenarios/churn.h"
+#include "scenarios/floor/fleet_floor.h"
 #include "scenarios/scenario.h"
 #include "workload/lines.h"
 #include "workload/replica_logs.h"
@@ -65,9 +66,11 @@ Report Conclude(Record record, const Scenario* scenario, const Arguments& argume
 
 Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Options& options,
                          Arguments arguments) {
-  if (!options.against.empty())
-    fmt::print(stderr,
-               "rangewell-bench: only closed-loop scenarios run --against others; going on without\n");
+  const bool with_floor = scenario == &kFleet && options.against == std::vector<std::string>{"floor"} &&
+                          arguments.running.address.empty();
+  if (!options.against.empty() && !with_floor)
+    fmt::print(stderr, "rangewell-bench: this run cannot be --against those; going on without\n");
+  const std::optional for_floor = with_floor ? std::optional(workload) : std::nullopt;
   const Share share = arguments.running.share = ParseShare(arguments.share);
   if (share.count > 1 && (!arguments.running.start_at || arguments.record_to.empty())) {
     throw std::invalid_argument("a share needs --start-at, and --record for `merge` to read");
@@ -82,7 +85,11 @@ Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Opti
   Record record = Replay(std::move(workload), arguments.replay);
   for (const Report& warning : record.usage["warnings"]) idle["warnings"].push_back(warning);
   record.usage.update(idle);
-  if (share.count == 1) return Conclude(std::move(record), scenario, arguments);
+  if (share.count == 1) {
+    Report report = Conclude(std::move(record), scenario, arguments);
+    if (for_floor) CompareWithFleetFloor(*for_floor, report);
+    return report;
+  }
   WriteRecord(arguments.record_to, record, share);
   return {{"share", arguments.share}, {"record", arguments.record_to}};
 }
