@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "pool/processors.h"
 #include "scenarios/chat/chat.h"
 #include "scenarios/churn.h"
+#include "scenarios/fault_report.h"
 #include "scenarios/floor/fleet_floor.h"
 #include "scenarios/scenario.h"
 #include "workload/lines.h"
@@ -16,7 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::array kScenarios = {&kKestrel, &kCrowd,   &kFailover, &kMixed, &kFleet, &kZones,
                                    &kLimp,    &kStarved, &kOutage,   &kMany,  &kWide,  &kUpgrade,
-                                   &kRack,    &kChains,  &kFresh,    &kChaos};
+                                   &kRack,    &kChains,  &kFresh,    &kChaos, &kTight, &kHeal};
 
 // Where the options of these commands land. Only one command runs.
 struct Arguments {
@@ -54,11 +56,13 @@ Report Conclude(Record record, const Scenario* scenario, const Arguments& argume
   Report report = {
       {"name", workload.name}, {"nodes", workload.pool.nodes}, {"link_mbit", workload.pool.link_mbit}};
   if (workload.pool.priority) report["priority"] = true;
+  report["metas"] = workload.pool.metas;
   report["clients"] = workload.clients;
   report.update(findings.Summary());
   const bool saved_already = !arguments.records.empty() && arguments.record_to.empty();
   if (!saved_already) findings.KeepRecord(arguments.record_to, report);
-  if (scenario != nullptr) scenario->add_fields(findings, report);
+  if (!workload.faults.empty()) AddSurvivorFields(findings, report);
+  if (scenario != nullptr && scenario->add_fields != nullptr) scenario->add_fields(findings, report);
   if (!arguments.records.empty() && !report.contains("passed")) AddVerdict(findings, report);
   if (scenario == nullptr) report["passed"] = findings.judgement().violations.empty();
   return report;
@@ -82,6 +86,8 @@ Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Opti
       !arguments.replay.running)
     idle = scenario->measure_idle(options, workload);
   if (arguments.tuning.no_faults) workload.faults.clear(), workload.confinement.reset();
+  if (scenario != nullptr && scenario->cores > 0)
+    idle["cores"] = KeepToCores(options.Scaled(scenario->cores));
   Record record = Replay(std::move(workload), arguments.replay);
   for (const Report& warning : record.usage["warnings"]) idle["warnings"].push_back(warning);
   record.usage.update(idle);
@@ -138,6 +144,8 @@ void AddReplayOptions(CLI::App& command, Arguments& arguments) {
 void AddPoolOptions(CLI::App& command, Tuning& tuning) {
   command.add_option("--hosts", tuning.hosts, "Nodes, each on a host with clients")
       ->check(CLI::Range(3, 4096));
+  command.add_option("--metas", tuning.metas, "Meta servers, which --scale shrinks otherwise")
+      ->check(CLI::Range(2, 64));
   command.add_option("--link-mbit", tuning.link_mbit, "The cap on each host's link; 0 for none");
   command.add_option("--node-bytes", tuning.node_bytes, "Each node's memory")
       ->transform(CLI::AsSizeValue(true));

@@ -66,6 +66,13 @@ void Pin(pid_t thread, std::span<const int> cores) {
   sched_setaffinity(thread, sizeof allowed, &allowed);
 }
 
+size_t KeepToCores(size_t count) {
+  std::vector<int> cores = AllowedCores();
+  cores.resize(std::min(count, cores.size()));
+  Pin(0, cores);
+  return cores.size();
+}
+
 void BePunctual(int priority) {
   prctl(PR_SET_TIMERSLACK, 1);
   const sched_param real_time{.sched_priority = priority};

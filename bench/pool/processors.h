@@ -16,6 +16,10 @@ std::vector<pid_t> ThreadsOf(pid_t process);
 // Lets a thread run only on `cores`. Does nothing if the thread is gone.
 void Pin(pid_t thread, std::span<const int> cores);
 
+// Keeps the calling thread, and all that it starts from now on, to `count` of its cores. Returns how many
+// that is, since it may have had fewer.
+size_t KeepToCores(size_t count);
+
 // Makes the calling thread wake on time, and run ahead of all ordinary threads if that is permitted. It is
 // for threads that stand in for hardware or the kernel, which do not wait for a processor.
 // Of two such threads, the one with the higher priority runs.

@@ -278,7 +278,7 @@ class Planner {
 Workload Plan(const Options& options, const Tuning& tuning) {
   Workload workload =
       EmptyWorkload(options, tuning, {.nodes = 12, .node_bytes = 64 << 20, .metas = 3, .link_mbit = 100}, 6);
-  workload.pool.metas = 3;
+  workload.pool.metas = tuning.metas.value_or(3);
   if (tuning.disks) {
     // The pool holds about as much as without them, so their logs come round.
     workload.pool.node_bytes /= 2;

@@ -20,7 +20,13 @@ std::vector<std::vector<Interval>> ReplicaLives(const Record& record, std::span<
     for (const auto& [version, replicas] : history.versions()) {
       for (const Replica& replica : replicas) {
         const double killed = outages.KilledAfter(replica.node, replica.held.from);
-        lives[key].push_back({replica.held.from, std::min(replica.held.to, killed)});
+        Interval life = {replica.held.from, std::min(replica.held.to, killed)};
+        for (const Interval silence : outages.SilencesOf(replica.node)) {
+          if (!life.Contains(silence.from)) continue;
+          lives[key].push_back({life.from, silence.from});
+          life.from = silence.to;
+        }
+        lives[key].push_back(life);
       }
     }
   }
@@ -36,6 +42,16 @@ std::vector<double> Acknowledgements(const Record& record) {
       times[op.key] = std::min(times[op.key], record.outcomes[id].end);
   }
   return times;
+}
+
+// By host. A `cut` spares the host's clients, and the loss of all packets does not.
+std::vector<bool> ClientsCutOff(const Workload& workload) {
+  std::vector<bool> cut_off(workload.pool.nodes);
+  for (const Fault& fault : workload.faults) {
+    if (fault.action == Action::kLose && fault.amount >= 100 && fault.target.role == Role::kNode)
+      cut_off.at(fault.target.index) = true;
+  }
+  return cut_off;
 }
 
 }  // namespace
@@ -64,7 +80,9 @@ void AddSurvivorFields(const Findings& findings, Report& report) {
   if (!record.replica_events) return;
   const std::vector<std::vector<Interval>> lives = ReplicaLives(record, *record.replica_events);
   const std::vector<double> acknowledged = Acknowledgements(record);
+  const std::vector<bool> cut_off = ClientsCutOff(record.workload);
   const std::vector<Sample> samples = findings.Samples([&](const Op& op) {
+    if (cut_off[op.client % cut_off.size()]) return false;
     const auto outlasts_read = [&](Interval life) {
       return life.from <= op.t && op.t + op.deadline < life.to;
     };
@@ -76,6 +94,7 @@ void AddSurvivorFields(const Findings& findings, Report& report) {
                  {"survivor_failures", failures},
                  {"survivor_failure_rate", Ratio(static_cast<double>(failures), fields["reads"])},
                  {"survivor_p99_ms", fields["p99_ms"]},
+                 {"survivor_worst_second_p99_ms", WorstSecondP99Ms(fields)},
                  {"survivor_by_second", fields["by_second"]}});
 }
 

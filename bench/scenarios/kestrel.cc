@@ -1,5 +1,5 @@
 // Kestrel's peak load with objects a thousandth the size: on capped links (`kestrel`), and at the real number
-// of hosts (`fleet`).
+// of hosts (`fleet`). `tight` is a part of that, with too few processors.
 #include <algorithm>
 #include <bit>
 #include <map>
@@ -11,6 +11,7 @@ namespace rangewell::bench {
 namespace {
 
 constexpr double kAfterFault = 10;
+constexpr uint32_t kTightCores = 6;
 
 double Midway(const Workload& workload) { return (workload.warm_up + workload.end) / 2; }
 
@@ -42,6 +43,15 @@ Workload PlanFleet(const Options& options, const Tuning& tuning) {
   return workload;
 }
 
+// Each core has the load that it has in `fleet`, and as many pairs of a node and a meta server.
+Workload PlanTight(const Options& options, const Tuning& tuning) {
+  constexpr double kShareOfFleet = 1.0 * kTightCores / 32;
+  Tuning smaller = tuning;
+  smaller.hosts = tuning.hosts.value_or(options.Scaled(std::llround(600 * kShareOfFleet), 4));
+  smaller.node_bytes = tuning.node_bytes.value_or(16'000'000);
+  return PlanFleet(options, smaller);
+}
+
 // How hard the run was depends much on the size of the object that chance made the hottest.
 void AddHottestKey(const Workload& workload, Report& report) {
   std::vector<uint64_t> bytes(workload.keys.size());
@@ -67,6 +77,8 @@ void AddAims(const Findings& findings, Report& report) {
 void AddFields(const Findings& findings, Report& report) {
   const Workload& workload = findings.workload();
   report["failure_rate"] = Ratio(report["failures"], report["reads"]);
+  report["goodput_share"] =
+      Ratio(report["hits"].get<double>() + report["misses"].get<double>(), report["reads"]);
   if (!workload.faults.empty()) {
     const Interval after = {workload.faults[0].t, workload.faults[0].t + kAfterFault};
     report["fault_p99_ms"] =
@@ -82,5 +94,11 @@ const Scenario kKestrel = {"kestrel", "The headline: 120 capped hosts at peak lo
                            PlanKestrel, AddFields};
 const Scenario kFleet = {"fleet", "600 nodes at 50,000 reads a second; six and a meta server are killed",
                          PlanFleet, AddFields};
+const Scenario kTight = {
+    .name = "tight",
+    .summary = "113 of fleet's hosts and its 16 meta servers, on 6 cores, which is too few",
+    .plan = PlanTight,
+    .add_fields = AddFields,
+    .cores = kTightCores};
 
 }  // namespace rangewell::bench

@@ -32,7 +32,6 @@ Workload Plan(const Options& options, const Tuning& tuning) {
 }
 
 void AddFields(const Findings& findings, Report& report) {
-  AddSurvivorFields(findings, report);
   const Workload& workload = findings.workload();
   const auto restart = std::ranges::find(workload.faults, Action::kRestart, &Fault::action);
   if (restart == workload.faults.end()) return;

@@ -1,5 +1,4 @@
 // Kestrel's load while one of four failure domains loses power, and later returns.
-#include "scenarios/fault_report.h"
 #include "scenarios/scenario.h"
 #include "scenarios/traffic.h"
 
@@ -44,15 +43,9 @@ Workload Plan(const Options& options, const Tuning& tuning) {
   return workload;
 }
 
-void AddFields(const Findings& findings, Report& report) {
-  AddSurvivorFields(findings, report);
-  if (!report.contains("survivor_by_second")) return;
-  report["survivor_worst_second_p99_ms"] = WorstSecondP99Ms({{"by_second", report["survivor_by_second"]}});
-}
-
 }  // namespace
 
 const Scenario kRack = {"rack", "A quarter of 96 hosts, a meta server and an etcd member lose power for 30 s",
-                        Plan, AddFields};
+                        Plan};
 
 }  // namespace rangewell::bench

@@ -11,6 +11,7 @@ namespace rangewell::bench {
 // What the command line may change. Whatever is not set is as the scenario prescribes.
 struct Tuning {
   std::optional<uint32_t> hosts;
+  std::optional<uint32_t> metas;
   std::optional<double> rate;  // Reads a second, in all. Puts keep their proportion.
   std::optional<double> link_mbit;
   std::optional<uint64_t> node_bytes;
@@ -50,16 +51,17 @@ struct Scenario {
   const char* name;
   const char* summary;
   Workload (*plan)(const Options& options, const Tuning& tuning);
-  void (*add_fields)(const Findings& findings, Report& report);
+  void (*add_fields)(const Findings& findings, Report& report) = nullptr;
   // See ReplayOptions::aim.
   void (*aim)(const Workload& workload, Client& client, std::span<Op> timed) = nullptr;
   // Runs before the replay, on pools of its own, and returns fields for the report.
   Report (*measure_idle)(const Options& options, const Workload& workload) = nullptr;
+  uint32_t cores = 0;  // If not 0, the pool and its load have only so many, times the scale.
 };
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
 extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide, kUpgrade, kRack;
-extern const Scenario kChains, kFresh;
+extern const Scenario kChains, kFresh, kTight, kHeal;
 
 // A workload with no operations yet: a pool on three etcd members with clients on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.

@@ -1,5 +1,4 @@
 // Thousands of nodes under a light load, of which a third are then killed.
-#include "scenarios/fault_report.h"
 #include "scenarios/scenario.h"
 #include "scenarios/traffic.h"
 
@@ -28,7 +27,6 @@ Workload Plan(const Options& options, const Tuning& tuning) {
 }
 
 void AddFields(const Findings& findings, Report& report) {
-  AddSurvivorFields(findings, report);
   const Report& cores = report[report.contains("cores_before_faults") ? "cores_before_faults" : "cores_used"];
   const double each = Ratio(cores.value("meta", 0.0), findings.workload().pool.metas);
   report["cores_per_meta"] = each;

@@ -321,6 +321,28 @@ def test_a_rack_takes_a_quarter_of_the_nodes_with_a_meta_server_and_an_etcd_memb
     assert report["survivor_worst_second_p99_ms"] > 0
 
 
+def test_tight_keeps_its_meta_servers_and_has_few_cores() -> None:
+    shrunken = ("--scale", 0.1, "--hosts", 4, "--metas", 3, "--rate", 100)
+    report = finish(start("tight", *shrunken, "--seconds", 3, "--warm-up", 0.5, *PATIENT))
+    assert report["broken_promises"] == {}
+    assert (report["cores"], report["metas"]) == (1, 3)
+    answered = (report["hits"] + report["misses"]) / report["reads"]
+    assert report["goodput_share"] == pytest.approx(answered, abs=0.001)
+    assert 0 < report["survivor_reads"] - report["survivor_failures"] <= report["hits"]
+
+
+@needs_namespaces
+def test_the_survivors_of_heal_leave_out_the_clients_that_were_cut_off(tmp_path: Path) -> None:
+    record = tmp_path / "record.jsonl"
+    shrunken = ("--scale", 0.01, "--hosts", 5, "--node-bytes", "8MB", "--seconds", 6, "--warm-up", 0)
+    report = finish(start("heal", *shrunken, "--record", record, *PATIENT))
+    assert report["broken_promises"] == {}
+    assert [fault["action"] for fault in report["faults"]] == ["lose", "heal", "kill", "restart"]
+    reads = [line for line in load(record) if line.get("op") == "read"]
+    assert any(line["verdict"] == "failure" for line in reads if line["client"] == 0)
+    assert 0 < report["survivor_reads"] <= sum(line["client"] != 0 for line in reads)
+
+
 def test_many_reads_each_object_once_from_another_client(tmp_path: Path) -> None:
     record = tmp_path / "record.jsonl"
     shrunken = ("--scale", 0.001, "--rate", 100, "--seconds", 3, "--warm-up", 0)
