@@ -128,6 +128,7 @@ void AddReplayOptions(CLI::App& command, Arguments& arguments) {
   AddJudgeOptions(command, arguments);
   command.add_option("--logs", arguments.replay.logs, "Keep the servers' logs in this folder");
   command.add_flag("--no-faults", arguments.tuning.no_faults, "Leave the faults out");
+  command.add_flag("--phases", arguments.replay.phases, "Time the phases of each read, and of the run");
   command.add_flag("--loopback", arguments.replay.loopback,
                    "Give the servers no network namespaces of their own");
   CLI::Option* pool =

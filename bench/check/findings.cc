@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "check/read_phases.h"
+#include "check/run_phases.h"
 #include "workload/lines.h"
 #include "workload/record_file.h"
 
@@ -51,6 +53,11 @@ Report Findings::Summary() const {
     report["faults"].push_back({{"at", Ratio(std::max(fault.t, 0.0) - workload().warm_up)},
                                 {"action", ToString(fault.action)},
                                 {"target", ToString(fault.target)}});
+  }
+  if (!record_.read_times.empty()) {
+    report["measured_from"] = record_.zero + workload().warm_up;
+    AddReadPhases(*this, report);
+    AddRunPhases(*this, report);
   }
 
   constexpr size_t kExamples = 5;

@@ -59,11 +59,14 @@ void PrintRows(const std::string& name, const Report& rows) {
     for (const Report& row : rows) fmt::print("  {}\n", Cell(row));
     return;
   }
-  for (const auto& [column, value] : rows.front().items()) fmt::print("  {:>9}", column);
+  // Cells that are tables themselves are only in the JSON.
+  for (const auto& [column, value] : rows.front().items()) {
+    if (!value.is_object()) fmt::print("  {:>9}", column);
+  }
   for (const Report& row : rows) {
     fmt::print("\n");
     for (const auto& [column, value] : row.items()) {
-      fmt::print("  {:>{}}", Cell(value), std::max<size_t>(9, column.size()));
+      if (!value.is_object()) fmt::print("  {:>{}}", Cell(value), std::max<size_t>(9, column.size()));
     }
   }
   fmt::print("\n");

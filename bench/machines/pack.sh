@@ -9,7 +9,7 @@ for program in build/bin/rangewell build/bin/rangewell-bench "$(command -v etcd)
   strip -o "$kit/bin/${program##*/}" "$program"
 done
 cp -rL build/python/rangewell "$kit/python"
-cp bench/machines/{start.sh,power_cut.py,watch.py} "$kit/bin"
+cp bench/machines/{start.sh,power_cut.py,processors.py,time_table.py,watch.py} "$kit/bin"
 ldd "$kit"/bin/rangewell* "$kit"/python/rangewell/_native*.so | awk '/=> \//{print $3}' | sort -u |
   grep -Ev '/lib(c|m|gcc_s|stdc\+\+)\.so' | xargs cp -L -t "$kit/lib"
 

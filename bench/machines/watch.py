@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Tells what the machine and its network did, apart from the pool. Prints a line of JSON each second.
+"""Tells what the machine and its network did, apart from the pool. Prints lines of JSON until SIGTERM.
 
 Run it on every machine. It answers UDP echoes, and sends its own to the peers in turn.
 """
@@ -8,15 +8,16 @@ import argparse
 import contextlib
 import itertools
 import json
+import signal
 import socket
 import struct
 import threading
 import time
-from pathlib import Path
+
+from processors import Profile, Threads, processor_ticks
 
 ECHO = struct.Struct("!?d")  # Whether it is the answer, and the Unix time at which the question was sent.
 LOST_AFTER = 3
-PROCESSOR_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
 
 class Echoes:
@@ -62,25 +63,28 @@ class Echoes:
             self._socket.sendto(packet, to)
 
 
-def processor_ticks() -> dict[str, int]:
-    counts = Path("/proc/stat").read_text().split()[1 : 1 + len(PROCESSOR_STATES)]
-    return dict(zip(PROCESSOR_STATES, map(int, counts), strict=True))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("address", help="this machine's")
+    parser.add_argument("address", nargs="?", help="this machine's; without it, there are no echoes")
     parser.add_argument("peers", nargs="*", help="the addresses to send echoes to")
     parser.add_argument("--port", type=int, default=7420)
     parser.add_argument("--rate", type=float, default=15, help="echoes a second, in all")
+    parser.add_argument("--every", type=float, default=1, help="seconds between lines")
+    parser.add_argument("--profile", type=int, default=0, help="samples a second, for the last line")
     args = parser.parse_args()
 
-    echoes = Echoes(args.address, args.port)
-    threading.Thread(target=echoes.receive, daemon=True).start()
-    threading.Thread(target=echoes.send, args=(args.peers, args.rate), daemon=True).start()
-    while True:
-        time.sleep(1)
-        print(json.dumps({"time": round(time.time(), 2), **processor_ticks(), **echoes.take()}), flush=True)
+    profile = Profile(args.profile) if args.profile else None
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    threads = Threads()
+    echoes = Echoes(args.address, args.port) if args.address else None
+    if echoes:
+        threading.Thread(target=echoes.receive, daemon=True).start()
+        threading.Thread(target=echoes.send, args=(args.peers, args.rate), daemon=True).start()
+    while not signal.sigtimedwait([signal.SIGTERM], args.every):
+        line = {"time": round(time.time(), 2), **processor_ticks(), "threads": threads.take()}
+        print(json.dumps(line | (echoes.take() if echoes else {})), flush=True)
+    if profile:
+        print(json.dumps({"profile": profile.finish()}))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
 #include <set>
 
 #include "access/token.h"
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr uint16_t kServerPort = 7400;
 constexpr uint16_t kEtcdPeerPort = 7401;
+constexpr uint16_t kHttpPort = 7402;
 // Servers run in this group, which is how a cut tells their sockets from those of the clients beside them.
 constexpr gid_t kServerGroup = 7400;
 constexpr double kStartSeconds = 120;
@@ -67,7 +69,8 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     if (shape.hosts && !security_.tokens) add({"--insecure"});
     add(keys_.ServerFlags());
     if (server.target.role == Role::kMeta) {
-      add({"--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
+      server.http = Listen(IndexOf(server.target), kHttpPort);
+      add({"--http", server.http, "--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
       if (!shape.shedding) add({"--shedding", "off"});
       if (shape.zones.are_domains)
         add({"--domain", fmt::format("zone:{}", shape.zones.Of(IndexOf(server.target)))});
@@ -99,7 +102,17 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     while (init.Running()) SleepFor(0.01);
   }
   for (uint32_t i = 0; i < shape.metas; ++i) Start(servers_[IndexOf({Role::kMeta, i})]);
-  for (uint32_t i = 0; i < shape.nodes; ++i) Start(servers_[i]);
+  std::vector<double>& launched = start_seconds_.emplace_back("nodes launched", 0).second;
+  for (uint32_t i = 0; i < shape.nodes; ++i) {
+    Start(servers_[i]);
+    launched.push_back(Now() - began_);
+  }
+}
+
+std::vector<std::string> Pool::MetaSites() const {
+  std::vector<std::string> sites;
+  for (uint32_t i = 0; i < shape_.metas; ++i) sites.push_back(servers_[IndexOf({Role::kMeta, i})].http);
+  return sites;
 }
 
 fs::path Pool::DiskFolder(uint32_t node) const { return folder_ / fmt::format("disk-{}", node); }
@@ -167,6 +180,7 @@ std::unique_ptr<Client> Pool::AwaitServing() {
   const auto visit = VisitOwnHost();
   std::unique_ptr<Client> client;
   std::string state;
+  std::map<std::string, double> up_after;
   for (const double limit = Now() + kStartSeconds; Now() < limit; SleepFor(0.05)) {
     if (!Crashes().empty()) throw std::runtime_error("the pool did not start: " + crashes_.front());
     if (!client) {
@@ -178,9 +192,17 @@ std::unique_ptr<Client> Pool::AwaitServing() {
     const Result<PoolStatus> status = client->Describe();
     state = status.status().ToString();
     if (!status.ok()) continue;
+    for (const NodeStatus& node : status->nodes) {
+      if (node.up) up_after.try_emplace(node.address, Now() - began_);
+    }
     const size_t nodes = std::ranges::count(status->nodes, true, &NodeStatus::up);
     const size_t metas = std::ranges::count_if(status->metas, [](auto& m) { return m.up && m.shards > 0; });
-    if (status->serving && nodes == shape_.nodes && metas == shape_.metas) return client;
+    if (status->serving && nodes == shape_.nodes && metas == shape_.metas) {
+      std::vector<double>& up = start_seconds_.emplace_back("nodes up", 0).second;
+      for (uint32_t i = 0; i < shape_.nodes; ++i) up.push_back(up_after[servers_[i].listen]);
+      start_seconds_.push_back({"pool serves", {Now() - began_}});
+      return client;
+    }
     state = fmt::format("{} nodes are up and {} meta servers own shards", nodes, metas);
   }
   throw std::runtime_error(fmt::format("the pool does not serve after {} s: {}\n{}", kStartSeconds, state,

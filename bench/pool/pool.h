@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/usage.h"
 #include "launch/keys.h"
 #include "launch/ports.h"
@@ -35,6 +36,11 @@ class Pool {
   // Returns a client, on an uncapped host of its own, once the pool serves with all its nodes.
   std::unique_ptr<Client> AwaitServing();
 
+  // For each step of the start, how long it took each node to get that far. Whether a node is up is asked
+  // only once all have been launched.
+  const auto& start_seconds() const { return start_seconds_; }
+
+  std::vector<std::string> MetaSites() const;  // The meta servers' --http addresses.
   const std::string& address() const { return address_; }
   const std::string& AddressOf(Target target) const { return servers_[IndexOf(target)].listen; }
 
@@ -89,6 +95,7 @@ class Pool {
   struct Server {
     Target target;
     std::string listen;
+    std::string http;  // Only of a meta server.
     launch::Argv argv;
     std::filesystem::path log;
     std::optional<launch::Process> process;
@@ -113,6 +120,8 @@ class Pool {
 
   static inline Security security_{};
   PoolShape shape_;
+  const double began_ = Now();
+  std::vector<std::pair<std::string, std::vector<double>>> start_seconds_;
   launch::PoolKeys keys_;
   std::filesystem::path folder_;
   std::optional<Network> network_;

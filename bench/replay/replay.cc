@@ -17,6 +17,7 @@
 #include "pool/warnings.h"
 #include "replay/confinement.h"
 #include "replay/faults.h"
+#include "replay/message_watch.h"
 #include "replay/monitor.h"
 #include "replay/sleeper.h"
 #include "replay/worker.h"
@@ -57,7 +58,7 @@ class Driver {
         faults_(std::exchange(record_.workload.faults, {})),
         clients_(ClientsByWorker(workload_, running_.share)),
         schedule_(workload_, running_.share),
-        shared_(workload_, clients_.size()) {
+        shared_(workload_, clients_.size(), options.phases) {
     record_.nonce = running_.start_at ? static_cast<uint64_t>(*running_.start_at * 1000) : NewNonce();
     client_options_.name_space = NamespaceOfRun(record_.nonce);
     if (running_.start_at) agreed_zero_ = *running_.start_at - unix_offset_;
@@ -102,6 +103,7 @@ class Driver {
                          shape.etcds));
     pool_.emplace(shape, client_options_.name_space);
     pool_->AwaitServing();
+    record_.start_seconds = pool_->start_seconds();
   }
 
   std::map<std::string, uint32_t> SickNodes() const {
@@ -228,6 +230,12 @@ class Driver {
       }
       AwaitTime(until);
     };
+    std::optional<MessageWatch> messages;
+    if (pool_) {
+      const auto visit = pool_->VisitOwnHost();
+      messages.emplace(pool_->MetaSites(), control_.zero + workload_.warm_up,
+                       workload_.end - workload_.warm_up);
+    }
     const Sleeper sleeper;
     std::future<Confinement> confined;
     if (workload_.confinement)
@@ -245,6 +253,7 @@ class Driver {
     AddUsage(+1);
     record_.usage["sleeper_worst_late_ms"] = 1000 * sleeper.worst_lateness();
     record_.usage["warnings"] = MachineWarnings(control_.zero, "the load");
+    if (messages) record_.usage["control_by_second"] = messages->BySecond();
     NoteMemory();
     for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
   }
@@ -314,6 +323,7 @@ class Driver {
       Outcome& outcome = record_.outcomes.emplace_back(shared_.slot(id).outcome);
       outcome.start -= control_.zero;
       outcome.end = shared_.slot(id).finished ? outcome.end - control_.zero : kForever;
+      if (const ReadTimes* times = shared_.times(id)) record_.read_times.push_back(*times);
     }
     for (size_t i = 1; i < std::min<size_t>(control_.messages, shared_.messages.size()); ++i) {
       record_.messages.emplace_back(shared_.messages[i].data());

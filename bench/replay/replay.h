@@ -25,6 +25,9 @@ struct ReplayOptions {
   // because links can then be neither capped nor cut. Turn it on to rule out the namespaces
   // (journal/capped-links.md).
   bool loopback = false;
+  // Divides each read's wait among its phases. It is off because the marks cost the clients processor time.
+  // Turn it on to see where the time goes (journal/where-the-time-goes.md).
+  bool phases = false;
   std::filesystem::path logs;  // Where to keep the servers' logs.
 
   // For a scenario that depends on where the set-up's objects landed. May point timed reads at other keys.

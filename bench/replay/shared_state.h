@@ -46,8 +46,12 @@ struct SharedState {
     std::atomic<bool> finished = false;
   };
 
-  SharedState(const Workload& workload, size_t worker_count)
-      : ops(workload.ops.size()), workers(worker_count), slots_(ops.size()), places_(ops.size()) {
+  SharedState(const Workload& workload, size_t worker_count, bool traced)
+      : ops(workload.ops.size()),
+        workers(worker_count),
+        slots_(ops.size()),
+        times_(traced ? ops.size() : 0),
+        places_(ops.size()) {
     std::ranges::copy(workload.ops, ops.begin());
     std::vector<OpId> next(workload.clients + 1);
     for (const Op& op : ops) ++next[op.client + 1];
@@ -56,6 +60,7 @@ struct SharedState {
   }
 
   Slot& slot(OpId id) { return slots_[places_[id]]; }
+  ReadTimes* times(OpId id) { return times_.empty() ? nullptr : &times_[places_[id]]; }
 
   Control& control() { return controls[0]; }
 
@@ -68,6 +73,7 @@ struct SharedState {
   // Those of a client lie together. In the order of the operations, every worker would take a fault on every
   // page, on the library's threads.
   SharedArray<Slot> slots_;
+  SharedArray<ReadTimes> times_;  // Empty unless reads are traced.
   std::vector<OpId> places_;
 };
 

@@ -7,6 +7,7 @@
 #include "common/clock.h"
 #include "common/contents.h"
 #include "common/usage.h"
+#include "replay/read_tracer.h"
 
 namespace rangewell::bench {
 namespace {
@@ -179,7 +180,10 @@ void Worker::Issue(Call* call) {
         Returned(call, results[0].status());
       });
     case Kind::kRead:
-      return client.ReadAsync(ObjectReads(*call), {.timeout = timeout},
+      const std::vector<ObjectRead> objects = ObjectReads(*call);
+      if (ReadTimes* times = shared_.times(call->id); times != nullptr && !op.set_up())
+        TraceNextRead(*times, control_.zero + op.t);
+      return client.ReadAsync(objects, {.timeout = timeout},
                               [this, call](const Status& status) { Returned(call, status); });
   }
 }
@@ -199,6 +203,7 @@ std::vector<ObjectRead> Worker::ObjectReads(const Call& call) const {
 }
 
 void Worker::Returned(Call* call, const Status& status) {
+  if (ReadTimes* times = shared_.times(call->id)) EndTrace(*times);
   shared_.slot(call->id).outcome.end = Now();
   call->status = status;
   const std::lock_guard lock(mutex_);

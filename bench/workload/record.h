@@ -6,6 +6,7 @@
 
 #include "common/report.h"
 #include "rangewell/status.h"
+#include "workload/read_times.h"
 #include "workload/workload.h"
 
 namespace rangewell::bench {
@@ -63,6 +64,9 @@ struct Record {
   double zero = 0;                // When the workload's clock started, in Unix time.
   std::vector<Outcome> outcomes;  // One for each operation.
   std::vector<std::string> messages = {""};
+  std::vector<ReadTimes> read_times;  // One for each operation, if reads were traced.
+  // For each step of the pool's start, how long it took each machine to get that far.
+  std::vector<std::pair<std::string, std::vector<double>>> start_seconds;
 
   // Each node's are in order. Without them the checker has only `evicting`, which says when nodes may have
   // evicted anything at all, going by their own counts.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <fstream>
 
 #include "workload/lines.h"
@@ -42,6 +43,12 @@ std::string OutcomeFields(const Record& record, const Op& op, const Outcome& out
     fmt::format_to(out, R"(,"changed":{})", outcome.changed);
   }
   return text;
+}
+
+std::string PhaseFields(const ReadTimes& times) {
+  std::array<int64_t, kPhaseNames.size()> micros{};
+  std::ranges::transform(times.seconds, micros.begin(), [](float time) { return std::llround(time * 1e6); });
+  return fmt::format(R"(,"phases_us":[{}],"requests":{})", fmt::join(micros, ","), times.requests);
 }
 
 // The objects of a call, each with the put whose bytes it got and the put whose version it asked for.
@@ -107,6 +114,7 @@ class RecordReader {
       record_.workload.scenario = line.value("scenario", "");
       record_.nonce = line["nonce"];
       record_.zero = line.value("zero", 0.0);
+      record_.start_seconds = line.value("start_seconds", record_.start_seconds);
       if (line.value("replica_logs", false)) record_.replica_events.emplace();
       record_.logs_complete_until = line.value("logs_complete_until", kForever);
       record_.usage = line.value("usage", Json::object());
@@ -149,7 +157,16 @@ class RecordReader {
       record_.outcomes[id].source = ObjectsOf(line)[i].value("source", kNoOp);
       record_.outcomes[id].named = ObjectsOf(line)[i].value("named", kNoOp);
     }
+    if (line.contains("phases_us")) ReadPhases(line);
     record_.workload.ops.clear();
+  }
+
+  void ReadPhases(const Json& line) {
+    record_.read_times.resize(ops_.size());
+    ReadTimes& times = record_.read_times.at(line.at("id"));
+    for (size_t i = 0; i < kPhaseNames.size(); ++i)
+      times.seconds[i] = line["phases_us"].at(i).get<float>() / 1e6F;
+    times.requests = line.at("requests");
   }
 
   void ReadOutcome(const Json& line, Outcome& outcome) {
@@ -186,6 +203,7 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
   header.update({{"scenario", workload.scenario},
                  {"nonce", record.nonce},
                  {"zero", record.zero},
+                 {"start_seconds", record.start_seconds},
                  {"replica_logs", record.replica_events.has_value()},
                  {"ops", workload.ops.size()},
                  {"costs", Json(record.costs)},
@@ -202,6 +220,7 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
     if (!share.Has(op.client) || op.t == kLost || !op.starts_call()) continue;
     out << R"({"id":)" << id << ',' << CallFields(workload, op) << ',' << ObjectsAndSources(record, id)
         << OutcomeFields(record, op, record.outcomes[id]);
+    if (op.kind == Kind::kRead && !record.read_times.empty()) out << PhaseFields(record.read_times[id]);
     if (op.kind == Kind::kRead && !verdicts.empty()) {
       out << R"(,"verdict":")" << kVerdicts[static_cast<size_t>(verdicts[id])] << '"';
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/read_trace.h"
 #include "base/values.h"
 #include "client/lookup/touch.h"
 #include "client/operations/describe_operation.h"
@@ -206,6 +207,7 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
         CountRead(context_->tallies, status);
         done(std::move(status));
       });
+  TraceRead(call.get(), ReadPhase::kThread);
   call->Guard(options.on_progress);
   context_->calls.Add(call);
   io_thread.Launch(

@@ -103,6 +103,14 @@ Response Scrape(meta::Server& server, const access::Grant& visitor) {
     metrics.Gauge("namespace_quota_bytes", "The memory that a namespace may take in the whole pool.",
                   quota.bytes(), {{"namespace", wire::PrintableName(quota.name_space())}});
   }
+  metrics.Messages();
+  return metrics.Render();
+}
+
+// It costs the server's loop nothing, so it can be asked for often, and answers even when that is behind.
+Response ScrapeMessages(const Request&) {
+  Metrics metrics("meta");
+  metrics.Messages();
   return metrics.Render();
 }
 
@@ -145,6 +153,7 @@ Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr crede
   return {{"/", [](const Request&) { return StatusPage(); }},
           {"/status.json", after_census(report)},
           {"/metrics", after_census(scrape)},
+          {"/metrics/messages", ScrapeMessages},
           {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
           {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};
 }

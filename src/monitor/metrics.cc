@@ -8,6 +8,8 @@
 #include <fstream>
 #include <limits>
 
+#include "wire/message_counts.h"
+
 namespace rangewell::monitor {
 namespace {
 
@@ -50,6 +52,16 @@ void Metrics::Durations(const std::string& name, const std::string& help,
   }
   series.bucket.push_back({series.sample_count, std::numeric_limits<double>::infinity()});
   for (const Histogram* histogram : histograms) series.sample_sum += histogram->total_seconds();
+}
+
+void Metrics::Messages() {
+  for (const wire::MessageCount& count : wire::MessageCounts()) {
+    const Labels labels = {{"direction", count.direction == wire::Direction::kSent ? "sent" : "received"},
+                           {"kind", std::string(count.kind)}};
+    Counter("messages_total", "Messages on connections that carry no objects' bytes.", count.messages,
+            labels);
+    Counter("message_bytes_total", "The bytes of those messages.", count.bytes, labels);
+  }
 }
 
 Response Metrics::Render() const {

@@ -38,6 +38,9 @@ class Metrics {
     for (wire::Answer answer : answers) Counter(name, help, counts[answer], {{"answer", NameOf(answer)}});
   }
 
+  // What this process's channels have carried, by direction and kind.
+  void Messages();
+
   Response Render() const;
 
  private:

@@ -159,6 +159,7 @@ Response Scrape(node::Node& node, const access::Grant& visitor) {
   AddDisk(metrics, node, store);
   AddTiers(metrics, node, store);
   AddNamespaces(metrics, node, visitor);
+  metrics.Messages();
   return metrics.Render();
 }
 

@@ -11,3 +11,13 @@ target_sources(rangewell_wire PRIVATE ${generated}/wire/messages.pb.cc)
 target_include_directories(rangewell_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated}>)
 target_include_directories(rangewell_wire SYSTEM PRIVATE ${Boost_INCLUDE_DIRS})
 target_link_libraries(rangewell_wire PRIVATE absl::strings)
+
+# Protobuf's lite library knows no names, so those of a message's bodies are taken from its definition.
+file(READ messages.proto definitions)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS messages.proto)
+string(REGEX REPLACE "//[^\n]*" "" definitions "${definitions}")
+string(REGEX MATCH "oneof body {[^}]*}" bodies "${definitions}")
+string(REGEX MATCHALL "[a-z_0-9]+ = [0-9]+" kinds "${bodies}")
+list(TRANSFORM kinds REPLACE "(.+) = (.+)" "Kind{\"\\1\", \\2},\n")
+list(JOIN kinds "" kinds)
+file(CONFIGURE OUTPUT ${generated}/wire/message_kinds.inc CONTENT "@kinds@" @ONLY)

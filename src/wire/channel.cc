@@ -1,6 +1,7 @@
 #include "wire/channel.h"
 
 #include "base/limits.h"
+#include "wire/message_counts.h"
 
 namespace rangewell::wire {
 namespace {
@@ -41,7 +42,9 @@ void Channel::Send(const Message& message) {
     flush_timer_->Set(loop_.Now(), [this] { Close("the peer does not read what it is sent"); });
     return;
   }
+  const size_t queued = writer_.queued();
   writer_.Add(message);
+  CountMessage(Direction::kSent, message.body_case(), writer_.queued() - queued);
   if (!std::exchange(flushing_, true)) flush_timer_->Set(loop_.Now(), [this] { Flush(); });
 }
 
@@ -84,6 +87,8 @@ void Channel::ReceiveNow() {
     }
     if (progress == Progress::kDone) {
       last_heard_ = loop_.Now();
+      if (!request.refused())
+        CountMessage(Direction::kReceived, request.message.body_case(), reader_.last_frame_bytes());
       (*on_request)(request);
       if (alive.expired()) return;
     }

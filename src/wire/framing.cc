@@ -130,6 +130,7 @@ Progress FrameReader::Skip(io::Stream& stream) {
 }
 
 void FrameReader::Consume(uint32_t length) {
+  last_frame_bytes_ = sizeof(FrameHeader) + length;
   begin_ += sizeof(FrameHeader) + length;
   if (!has_buffered() && (reservation_.amount() > 0 || !WorthKeeping(buffer_.size(), length))) {
     std::string().swap(buffer_);

@@ -46,6 +46,7 @@ class FrameReader {
   // For the raw bytes that follow some messages, of which Next may have read the first.
   io::Moved ReadRaw(io::Stream& stream, std::span<const iovec> into);
 
+  size_t last_frame_bytes() const { return last_frame_bytes_; }  // Of the last that was not passed over.
   bool has_buffered() const { return begin_ != end_; }
   void FreeBufferOver(size_t bytes);  // Keeps the bytes that it has read ahead.
 
@@ -61,6 +62,7 @@ class FrameReader {
   std::string buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
+  size_t last_frame_bytes_ = 0;
   // Of the request that is arriving:
   size_t to_skip_ = 0;
   uint32_t skipped_state_ = 0;

@@ -209,3 +209,19 @@ def test_a_taken_http_address_is_named(shared_pool):
         "node", "--listen=127.0.0.1:0", f"--pool={ANY_ID}@127.0.0.1:1", "--memory=8MiB", "--http", taken
     )
     assert result.returncode == 3 and taken.encode() in result.stderr
+
+
+def test_both_ends_count_each_kind_of_message(start_pool) -> None:
+    cluster = start_pool(nodes=2)
+    objects = fill(cluster)
+    metas, nodes = scrape(cluster, *cluster.names("meta")), scrape(cluster, *cluster.names("node"))
+    assert metas["meta_messages_total:commit"] >= len(objects)
+    assert metas["meta_messages_total:remove"] == 0
+    assert nodes["node_messages_total:sent"] > 0
+
+    def ends_agree(name: str) -> bool:
+        totals = scrape(cluster, *cluster.names("meta"), *cluster.names("node"))
+        return totals[f"meta_{name}:order"] == totals[f"node_{name}:order"] >= len(objects)
+
+    eventually(lambda: ends_agree("messages_total") and ends_agree("message_bytes_total"))
+    assert 'kind="get_map"' in "".join(cluster.get(m, "/metrics/messages")[1] for m in cluster.names("meta"))

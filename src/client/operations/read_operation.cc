@@ -1,6 +1,7 @@
 #include "client/operations/read_operation.h"
 
 #include "base/limits.h"
+#include "base/read_trace.h"
 
 namespace rangewell::client {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration kStrandedAfter = 500ms;
 }  // namespace
 
 void ReadOperation::Start() {
+  TraceRead(call_.get(), ReadPhase::kLookup);
   context_.admission.Started(ticket_, loop().Now());
   if (objects_.empty()) return End(Status());
   if (loop().Now() >= call_->deadline()) return End(ReadTimedOut());

@@ -1,6 +1,7 @@
 #include "transfer/jobs/download.h"
 
 #include "base/limits.h"
+#include "base/read_trace.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -72,6 +73,7 @@ void Download::SetSources(std::span<const Provider> sources, bool insist) {
 
 void Download::Obey(Dispatcher::Orders orders) {
   if (ending_) return;
+  if (requests_.empty()) TraceRead(options_.access, has_sources_ ? ReadPhase::kTurn : ReadPhase::kLookup);
   for (Permit& permit : orders.permits) Start(std::move(permit));
 }
 
@@ -146,6 +148,7 @@ void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   if (result.header && result.header->awaits_end() && !request->node.empty())
     expecting_more_[request->node] = request->thread;
   requests_.erase(request);
+  TraceRead(options_.access, requests_.empty() ? ReadPhase::kReturning : ReadPhase::kLink);
   if (permit.id == counted_by_ && !FoundTheObject(result)) counted_by_ = 0;
   advanced_ |= result.verified_to > 0;
   filling_ &= result.outcome == FetchResult::kOverdue;

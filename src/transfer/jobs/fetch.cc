@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/limits.h"
+#include "base/read_trace.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -75,7 +76,9 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       timer_(loop_.NewTimer()) {
   contact_.Heard(began_ = loop_.Now());
   CheckAt(request_.check_at);
+  TraceRead(request_.access, ReadPhase::kSending);
   contact_.Open([this] { Ask(); });
+  if (!asked_) TraceRead(request_.access, ReadPhase::kConnect);
 }
 
 void Fetch::Ask() {
@@ -113,6 +116,7 @@ void Fetch::SendAndWait() {
     });
   } else {
     if (!std::exchange(asked_, true)) result_.timing.sent = loop_.Now();
+    TraceRead(request_.access, chunk_.bytes() == 0 ? ReadPhase::kNode : ReadPhase::kLink);
     awaits_input_ = true;
     contact_->stream->WhenReadable([this] {
       awaits_input_ = false;
@@ -127,15 +131,16 @@ void Fetch::SendAndWait() {
 
 bool Fetch::Receive() {
   using Step = transport::Transport::Progress;
+  const Time woke = loop_.Now();
   if (chunk_.bytes() == 0) {
-    result_.timing.first_byte = loop_.Now();
+    result_.timing.first_byte = woke;
     opening_took_ = contact_.last_heard() - began_;
   }
   Step step = Step::kMore;
   for (const uint64_t end = chunk_.bytes() + kBytesPerTurn; step == Step::kMore && chunk_.bytes() < end;) {
     step = contact_->transport->Receive(chunk_);
     if (step == Step::kRevoked) return true;
-    if (chunk_.bytes() > result_.timing.bytes) NoteArrival();
+    if (chunk_.bytes() > result_.timing.bytes) NoteArrival(woke);
     if (chunk_.verified_to() == result_.verified_to) continue;
     result_.verified_to = chunk_.verified_to();
     if (request_.on_verified) request_.on_verified(result_.verified_to);
@@ -146,10 +151,12 @@ bool Fetch::Receive() {
   return false;
 }
 
-void Fetch::NoteArrival() {
+void Fetch::NoteArrival(Time woke) {
   Reply& timing = result_.timing;
   const Time now = loop_.Now();
   const Duration held = contact_->stream->socket().since_arrival();
+  TraceRead(request_.access, ReadPhase::kUnnoticed, held);
+  TraceRead(request_.access, ReadPhase::kChecking, now - woke);
   if (timing.bytes == 0) timing.first_held = held - (now - timing.first_byte);
   timing.bytes = chunk_.bytes();
   timing.last_byte = now;

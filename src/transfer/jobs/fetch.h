@@ -92,7 +92,7 @@ class Fetch {
   void Ask();
   void SendAndWait();
   bool Receive();  // False if the fetch has ended, and so may be gone.
-  void NoteArrival();
+  void NoteArrival(Time woke);
   void Ended();
   void Broke();
   void CheckAt(Time when);
