@@ -24,6 +24,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [broken-connections.md](broken-connections.md) | Lent pages wait for the reader's deadline when its connection breaks |
 | [unmapping.md](unmapping.md) | Giving back a dead node's memory without holding up calls |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
+| [where-the-time-goes.md](where-the-time-goes.md) | The main job at full size: each phase of a read and of a run, beside the limit |
 | [overload.md](overload.md) | Refusing early |
 | [reads-first.md](reads-first.md) | In an overload puts are refused more than reads, but keep a share |
 | [where-the-peak-goes.md](where-the-peak-goes.md) | What each cost adds to the p99 at peak, and after a rack's loss |
