@@ -207,6 +207,15 @@ void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tunin
     command.add_option("--clients-per-host", tuning.clients_per_host, "They share its load (default 1)")
         ->check(CLI::Range(1, 64));
   }
+  if (&scenario == &kKestrel || &scenario == &kFleet) {
+    command.add_option("--zipf", tuning.zipf, "The exponent of the keys' popularity (default 0.9)")
+        ->check(CLI::Range(0.0, 4.0));
+    command
+        .add_option("--smallest-object", tuning.smallest_object,
+                    "The largest is ten times this, and as many are stored as fill the pool (default 40KB)")
+        ->transform(CLI::AsSizeValue(true))
+        ->check(CLI::Range(uint64_t{1'000}, uint64_t{100'000'000}));
+  }
   if (&scenario == &kZones)
     command.add_flag("--no-idle", tuning.no_idle, "Leave out the idle reads and puts");
   if (&scenario == &kUpgrade)

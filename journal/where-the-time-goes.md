@@ -67,7 +67,7 @@ So the healthy pool is **four times its limit in processor time, and twelve time
 ### What it shows
 
 1. **The lookup is the tail.** 72% of reads need one. With no fault, the slowest 1% wait 17.6 ms for it, although a meta server is busy for only 35% of the time. The wait for a node stays near 1 ms even in the collapse.
-2. **The collapse is the nodes' work on control messages, and it feeds itself.** Their bytes grow twelvefold, and the nodes' time outside the kernel goes from 4 cores to 12, while they serve a few percent of the reads. No host had recovered when the run ended. At the full rate it needs no fault.
+2. **The collapse feeds itself, and the nodes' time goes into it.** Control messages' bytes grow twelvefold, and the nodes' time outside the kernel goes from 4 cores to 12, while they serve a few percent of the reads. We take the one for the cause of the other, but sampled no stacks outside the kernel. No host had recovered when the run ended. At the full rate it needs no fault.
 3. **Reports of uses are 45% of a healthy pool's messages:** 73,600 a second, where lookups and their answers are 39,000. That is 3.8 round trips a second between each node and each meta server. By the code, it is `ReportUsesSoon`, whose timer of 250 ms sends to every server, even those that it has nothing for.
 
 A typical read also waits three times for a processor, which is 0.9 of its 2.4 ms. Opening and closing connections still takes 8% of the clients' time after 35 s, since there are 360,000 pairs.
@@ -76,7 +76,7 @@ On one machine a connection opens inside the call that asks for it, so its time 
 The start and the fill have no long tail: the last tenth had 1 to 2% more bytes, and ended within 0.2 s of the first half. The fill admits its puts in one order for all hosts, so that says little. One fill took 48 s and not 20, and we do not know why.
 The nodes whose repairs were last had made 1.5 to 1.7 times as many as the mean.
 
-**Not measured:** a blocked caller's waking, since the benchmark uses callbacks; and the marks' own cost, apart from this: without them, `af5ea743` had a p99 of 20 ms with no fault, and failed 26 to 42% with them.
+**Not measured:** a blocked caller's waking, since the benchmark uses callbacks; and the marks' own cost, apart from this: `af5ea743` has none, and at 25,000 a second had a p99 of 20 ms with no fault, and failed 26 to 42% of its reads with the faults.
 
 ## On separate machines
 

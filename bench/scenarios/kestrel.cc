@@ -19,6 +19,9 @@ double Midway(const Workload& workload) { return (workload.warm_up + workload.en
 uint32_t AddPeakLoad(const Options& options, const Tuning& tuning, Workload& workload) {
   Traffic traffic = PeakTraffic(workload, tuning.rate);
   traffic.vary_prefix = tuning.vary_prefix;
+  traffic.zipf_exponent = tuning.zipf.value_or(kZipfExponent);
+  traffic.smallest = tuning.smallest_object.value_or(traffic.smallest);
+  traffic.largest = 10 * traffic.smallest;
   if (tuning.no_puts) traffic.puts_per_s = 0;
   Random random(options.seed);
   return AddTraffic(traffic, random, workload, Midway(workload));

@@ -12,6 +12,8 @@ namespace rangewell::bench {
 struct Tuning {
   std::optional<uint32_t> hosts;
   std::optional<uint32_t> metas;
+  std::optional<double> zipf;
+  std::optional<uint64_t> smallest_object;
   std::optional<double> rate;  // Reads a second, in all. Puts keep their proportion.
   std::optional<double> link_mbit;
   std::optional<uint64_t> node_bytes;

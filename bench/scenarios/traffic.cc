@@ -34,9 +34,9 @@ std::vector<double> Arrivals(Random& random, double rate, double from, double to
 
 uint32_t AnyOf(Random& random, uint32_t count) { return random() % count; }
 
-std::discrete_distribution<uint32_t> Zipf(uint32_t ranks) {
+std::discrete_distribution<uint32_t> Zipf(uint32_t ranks, double exponent) {
   std::vector<double> weights;
-  for (uint32_t rank = 1; rank <= ranks; ++rank) weights.push_back(std::pow(rank, -0.9));
+  for (uint32_t rank = 1; rank <= ranks; ++rank) weights.push_back(std::pow(rank, -exponent));
   return {weights.begin(), weights.end()};
 }
 
@@ -88,7 +88,7 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
     return objects[newest - (newest + ranks - place_of_rank[rank]) % ranks];
   };
 
-  auto zipf = Zipf(ranks);
+  auto zipf = Zipf(ranks, traffic.zipf_exponent);
   for (const double t : Arrivals(random, traffic.reads_per_s, traffic.from, workload.end)) {
     const uint32_t rank = traffic.uniform_keys ? AnyOf(random, ranks) : zipf(random);
     const Object& object = object_at(t, rank);

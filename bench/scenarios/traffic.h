@@ -20,8 +20,9 @@ std::vector<double> Arrivals(Random& random, double rate, double from, double to
 
 uint32_t AnyOf(Random& random, uint32_t count);
 
-// Draws ranks from 0 up, each as often as Zipf's law with exponent 0.9 has it.
-std::discrete_distribution<uint32_t> Zipf(uint32_t ranks);
+// Draws ranks from 0 up, each as often as Zipf's law has it.
+inline constexpr double kZipfExponent = 0.9;
+std::discrete_distribution<uint32_t> Zipf(uint32_t ranks, double exponent = kZipfExponent);
 
 // The defaults are the 1:1000 model of Kestrel's objects and reads.
 struct Traffic {
@@ -30,8 +31,9 @@ struct Traffic {
   uint64_t smallest = 40'000;  // Sizes are log-uniform.
   uint64_t largest = 400'000;
   double prefix = 0.3;
-  bool vary_prefix = false;       // From 1% to 100%, with a mean of 30%.
-  bool uniform_keys = false;      // Otherwise they follow Zipf's law.
+  bool vary_prefix = false;   // From 1% to 100%, with a mean of 30%.
+  bool uniform_keys = false;  // Otherwise they follow Zipf's law.
+  double zipf_exponent = kZipfExponent;
   uint32_t objects_per_read = 1;  // The one that it picks, and those of the next ranks.
   double reads_per_s = 0;
   double puts_per_s = 0;
