@@ -7,9 +7,9 @@ COPY . /src
 RUN pip install --no-cache-dir --target /opt/rangewell /src && rm -r /opt/rangewell/bin /opt/rangewell/rangewell
 
 FROM debian:12-slim
-# etcd is here because its guard, which is part of the program, starts it.
+# etcd is here because its guard, which is part of the program, starts it. The chart's rollout uses curl and jq.
 # hadolint ignore=DL3008
-RUN apt-get update && apt-get install -y --no-install-recommends etcd-server etcd-client && rm -rf /var/lib/apt/lists/*
+RUN apt-get update && apt-get install -y --no-install-recommends curl etcd-server etcd-client jq && rm -rf /var/lib/apt/lists/*
 COPY --from=build /opt/rangewell /opt/rangewell
 RUN ln -s /opt/rangewell/rangewell_program/rangewell /usr/local/bin/rangewell
 USER 65532:65532

@@ -141,6 +141,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [listing-and-clearing.md](listing-and-clearing.md) | Listing without a sorted index, and one tombstone for a namespace |
 | [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |
 | [wheel.md](wheel.md), [helm-chart.md](helm-chart.md) | Installing with pip, and with Helm |
+| [rollouts.md](rollouts.md) | Why the chart replaces its own pods |
 | [interrupts.md](interrupts.md) | Ctrl-C at any bytecode, and arrays that outlive their view |
 | [fork-and-exit.md](fork-and-exit.md) | One gate that a fork and an exit both wait at |
 | [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |

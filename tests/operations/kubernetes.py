@@ -41,7 +41,7 @@ def pod_spec(role: str, *settings: str) -> Manifest:
     if role == "init":
         (job,) = (each for each in rendered(*settings).values() if each["kind"] == "Job")
         return job["spec"]["template"]["spec"]
-    kind = "DaemonSet" if role in ("node", "custodian") else "StatefulSet"
+    kind = {"node": "DaemonSet", "custodian": "DaemonSet", "rollout": "Deployment"}.get(role, "StatefulSet")
     return rendered(*settings)[f"{kind}/pool-{role}"]["spec"]["template"]["spec"]
 
 
@@ -56,7 +56,8 @@ class ApiServer:
             --listen-peer-urls=http://{free_address()}"""
         server = f"""{TOOLS}/kube-apiserver --etcd-servers={etcd} --token-auth-file={folder}/tokens
             --bind-address=127.0.0.1 --secure-port={address.split(":")[1]} --advertise-address=127.0.0.1
-            --endpoint-reconciler-type=none --disable-admission-plugins=ServiceAccount
+            --endpoint-reconciler-type=none --authorization-mode=RBAC
+            --disable-admission-plugins=ServiceAccount,TaintNodesByCondition
             --tls-cert-file={folder}/cert.pem --tls-private-key-file={folder}/key.pem
             --service-account-issuer=test --service-account-key-file={folder}/cert.pem
             --service-account-signing-key-file={folder}/key.pem"""
@@ -72,16 +73,23 @@ class ApiServer:
         eventually(lambda: self.call("api/v1/namespaces/default"), despite=(OSError,))
 
     def call(self, path: str, posted: Manifest | None = None, method: str | None = None) -> Manifest:
-        headers = {"Authorization": "Bearer test", "Content-Type": "application/json"}
+        kind = "application/merge-patch+json" if method == "PATCH" else "application/json"
+        headers = {"Authorization": "Bearer test", "Content-Type": kind}
         request = urllib.request.Request(
             f"{self.url}/{path}", posted and json.dumps(posted).encode(), headers, method=method
         )
         with self.opener.open(request, timeout=PATIENCE) as answer:
             return json.load(answer)
 
-    def add_host(self, ip: str) -> None:
-        status = {"addresses": [{"type": "InternalIP", "address": ip}]}
-        self.call("api/v1/nodes", {"metadata": {"name": ip}, "status": status})
+    def add_host(self, ip: str, name: str = "") -> None:
+        status = {
+            "addresses": [{"type": "InternalIP", "address": ip}],
+            "conditions": [{"type": "Ready", "status": "True"}],
+        }
+        self.call(
+            "api/v1/nodes",
+            {"metadata": {"name": name or ip, "labels": {"rangewell/node": "true"}}, "status": status},
+        )
 
     def install(self, *flags: str) -> str:
         """Installs or upgrades the chart, as `pool` in the namespace `cache`."""

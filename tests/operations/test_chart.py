@@ -15,7 +15,7 @@ import pytest
 import yaml
 
 from cluster.access.test_taken_names import taken
-from local_pool import DIRECT, PATIENCE, TRANSIENT, eventually, free_address, run_program
+from local_pool import DIRECT, PATIENCE, ROOT, TRANSIENT, eventually, free_address, run_program
 from operations.host import Host
 from operations.kubernetes import CHART, ApiServer, Manifest, Pod, helm, pod_spec, rendered
 
@@ -36,7 +36,7 @@ def keys_in(api: ApiServer) -> dict[str, bytes]:
 
 def test_the_chart_passes_its_linter_and_matches_the_schemas() -> None:
     helm("lint", "--strict", CHART, "--set=existingSecret=own")
-    assert len(rendered()) == 11
+    assert len(rendered()) == 17
     for manifest in rendered().values():
         kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
     version = yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"]
@@ -162,6 +162,25 @@ def test_an_upgrade_from_a_chart_without_ids_asks_for_the_pools(api: ApiServer) 
     for role in "meta", "node":
         (container,) = pod_spec(role, "poolId=0123456789abcdef")["containers"]
         assert {"name": "RANGEWELL_POOL_ID", "value": "0123456789abcdef"} in container["env"]
+
+
+def test_an_upgrade_from_a_chart_with_rolling_updates_works_as_the_changelog_says(
+    api: ApiServer, tmp_path: Path
+) -> None:
+    templates = shutil.copytree(CHART, tmp_path / "earlier") / "templates"
+    (templates / "rollout.yaml").unlink()
+    for file in templates.glob("*.yaml"):
+        file.write_text(re.sub(r".*replacedByRollout.*\n", "", file.read_text()))
+    api.add_host("127.0.0.1")
+    helm("install", "--create-namespace", "pool", templates.parent, kubeconfig=api.kubeconfig)
+    with pytest.raises(RuntimeError, match="kubectl patch"):
+        api.install()
+    (patch,) = re.findall(r"patch statefulset .* -p '(.*)'", (ROOT / "CHANGELOG.md").read_text())
+    for role in "etcd", "meta":
+        api.call(f"apis/apps/v1/namespaces/cache/statefulsets/pool-{role}", yaml.safe_load(patch), "PATCH")
+    api.install()
+    nodes = api.call("apis/apps/v1/namespaces/cache/daemonsets/pool-node")
+    assert nodes["spec"]["updateStrategy"]["type"] == "OnDelete"
 
 
 def test_a_rollback_undoes_no_revocation(api: ApiServer, tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-{{/* These take (list $ ROLE), where ROLE is node, meta or etcd, or for labels custodian or init. */}}
+{{/* These take (list $ ROLE), where ROLE is node, meta or etcd, or for labels custodian, init or rollout. */}}
 
 {{- define "rangewell.labels" -}}
 {app.kubernetes.io/name: rangewell, app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}, app.kubernetes.io/component: {{ last . }}}
@@ -58,6 +58,11 @@ volumes:
 
 {{- define "rangewell.image" -}}
 {{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+{{- end }}
+
+{{/* The null takes out what the API server filled in for an earlier chart, unless it is applied on the server's side. */}}
+{{- define "rangewell.replacedByRollout" -}}
+updateStrategy: {type: OnDelete, rollingUpdate: null}
 {{- end }}
 
 {{/* A class belongs to no namespace, so its name has ours in it. */}}

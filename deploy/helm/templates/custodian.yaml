@@ -7,7 +7,7 @@ metadata:
   labels: {{ $labels }}
 spec:
   selector: {matchLabels: {{ $labels }}}
-  # An upgrade must not replace it while a node is restarting. A custodian serves the nodes of every later release.
+  # The rollout replaces it last, when no node is restarting. A custodian serves the nodes of every later release.
   updateStrategy: {type: OnDelete}
   template:
     metadata:

@@ -51,6 +51,7 @@ spec:
   replicas: {{ .Values.etcd.replicas }}
   # At the first start, each guard waits for all the others.
   podManagementPolicy: Parallel
+  {{- include "rangewell.replacedByRollout" . | nindent 2 }}
   selector: {matchLabels: {{ $labels }}}
   template:
     metadata:

@@ -32,6 +32,7 @@ spec:
   serviceName: {{ .Release.Name }}-meta
   replicas: {{ .Values.meta.replicas }}
   podManagementPolicy: Parallel
+  {{- include "rangewell.replacedByRollout" . | nindent 2 }}
   selector: {matchLabels: {{ $labels }}}
   template:
     metadata:

@@ -16,7 +16,7 @@ metadata:
   labels: {{ $labels }}
 spec:
   selector: {matchLabels: {{ $labels }}}
-  updateStrategy: {rollingUpdate: {maxUnavailable: 1}}
+  {{- include "rangewell.replacedByRollout" . | nindent 2 }}
   template:
     metadata:
       labels: {{ $labels }}
