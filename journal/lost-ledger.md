@@ -56,7 +56,8 @@ The tester was a model that wrote none of this.
 - A client kept the map of a stray server on the old ledger, whose version was higher. It now compares generations first.
 - After a crash of everything, `status` said *serving* for the 11 s in which the old runs' leases held up every miss. A shard now counts as served only once it can say *miss*.
 - A drive that stayed out counted as failing, and the alert's advice was to replace it.
-- Not mended: a pool that has served from a rollback which nobody saw, and then halts, goes on serving reads from it. Stopping the polls would take a second kind of halt in the map.
+- A pool that had served from a rollback which nobody saw, and then halted, went on serving reads from it. A log that is only behind a node's mark still keeps its polls. One that also has entries which that node's history lacks is a fork, and no server polls.
+  The halt's reason says which, so the map needed no field. The price is that one node from a discarded history stops all reads until `recover`, where it stopped only changes.
 - `recover` on a sound ledger said that all was well, while the servers were halted on another.
 
 It found no loss and no revival in 92 rounds of random faults with a sound ledger, 86 of wipes, copies, damage and rollbacks, and 10 recoveries under 53,000 changes. It did not try Helm, TLS or partitions.
@@ -64,8 +65,7 @@ It found no loss and no revival in 92 rounds of random faults with a sound ledge
 A second tester ran the reproductions of the known losses on the merged build, and tried the seams between their fixes.
 
 - After a recovery, a drain succeeded beside a bare mount point, and left 193 of 389 objects behind. A blank drive now counts as a skipped one does.
-- A SIGTERM during a restart with less memory lost all that had just gone to the disk, in one lap of 20, since the stop came before the timer that ends the disks' recovery. It now ends at once if every scan has.
-  A node with a second drive that is still being scanned has the window yet.
+- A SIGTERM during a restart with less memory lost all that had just gone to the disk, in one lap of 20, since the stop came before the timer that ends the disks' recovery. Its first tick now comes at once. An earlier mend did that only if every scan had ended, and so left the window open beside a stalled drive.
 
 ## What a review found
 

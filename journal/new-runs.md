@@ -21,7 +21,7 @@ A run is *succeeded* once another has answered at its address, until any server 
 
 A run that left only its disks leaves the log as soon as its successor has listed. At first its copies then vanished without [receipts](receipts.md), so an overflow emptied a drive that had been left out: `SoDoesOneThatIsLeftOutAfterAnOrderlyStop`, 4 seeds of 4.
 
-Forgetting can cost the original of a clone its objects, with no order: `OneThatIsLaterBringsNothingBack`. The other choice was to keep every crashed run until `rangewell forget`. Then each crash would need an operator, and 1,024 would overflow the log.
+Forgetting at first cost the original of a clone its objects, with no order: see [below](#a-run-that-returns-after-it-has-lapsed). The other choice was to keep every crashed run until `rangewell forget`. Then each crash would need an operator, and 1,024 would overflow the log.
 
 **One guess can cost an answer, as it could before.** A member at whose address another run answers counts towards *closing* a view. The model shows both sides:
 
@@ -31,6 +31,23 @@ Forgetting can cost the original of a clone its objects, with no order: `OneThat
 | No | One of the view's servers is dead for good, and over three quarters of the nodes crash and restart | Changes wait for two hours, or for `forget` |
 
 The second is an ordinary power cut, and the guarantees promise that it needs no operator. The first stays among their assumptions.
+
+## A run that returns after it has lapsed
+
+A dead run and one that is only cut off look alike, and a bounded log must at some time stop logging for both. So nothing can prove a run that returns later. It used to drop its memory, which destroyed objects with no order.
+
+| Option | Outcome |
+| --- | --- |
+| Never forget by time | After any crash and then any cold takeover, every put would wait for the ledger, for 16 million changes |
+| Forget a run only once no object rests on it | A full pool sheds to one copy, so nearly every crash leaves such objects |
+| Keep its receipts, and judge it as behind | It would need no operator. But each crash would leave 256 cells and 4 bytes in every head, until they were crowded out. Not built |
+| Every stranger stays out, and no owner resets any | It deletes a rule. But a node that an operator has forgotten would need a second order, where it needs none today |
+| **A stranger stays out unless an operator gave it up** | **Chosen.** It uses the state that migrated holds have, so `recover`, `status` and the alert needed no change |
+
+The head has one stamp above all lapsed runs, and the latest 64 runs that an operator forgot. Past those 64, a forgotten run may stay out needlessly, which destroys nothing.
+No model was changed: a node that stays out serves less than one that drops, and the orders to keep or drop are in [the model of recovery](recovery-model.md).
+
+The simulator's check that no node stays out beside a sound ledger now spares a node that a story has marked `supplanted`. Random runs never do. The story that it replaces had to switch all checks off.
 
 ## Two clones of one process
 

@@ -497,7 +497,7 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
     bool drain_begins = heartbeat.draining() && !self.node->draining();
     roster_.TakeHeartbeat(*self.node, std::move(heartbeat));
     address_checks_.Check(*self.node);
-    if (self.node->heartbeat.lease_overdue()) shards_->polls().NoteOverdue();
+    if (self.node->heartbeat.lease_overdue() && !membership_->halt().forked()) shards_->polls().NoteOverdue();
     if (drain_begins) {
       quotas_->StopCounting(self.node->id);
       shards_->ReviewAll();

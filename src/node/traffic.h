@@ -29,7 +29,7 @@ struct Traffic {
   Histogram write_waits;
   std::atomic<uint32_t> unattached_shards = 1;  // Never 0 before the node has joined a pool.
   std::atomic<bool> unreachable = false;        // Some meta server cannot reach it at its advertised address.
-  std::atomic<bool> stays_out = false;  // Its pool has begun a generation that has yet to admit its memory.
+  std::atomic<bool> stays_out = false;          // Its pool has yet to admit its memory.
   std::atomic<uint64_t> incarnation = 0;
   // Of the replicas that the process before this one left: those that were taken over, and the rest.
   std::atomic<uint64_t> kept_replicas = 0;

@@ -7,7 +7,9 @@ namespace {
 
 using Absence = wire::LogHead::Absence;
 
-constexpr int kMaxAbsences = 16;  // The head is written again with every entry.
+// The head is written again with every entry.
+constexpr int kMaxAbsences = 16;
+constexpr int kMaxGivenUp = 64;
 
 Stamp LeftAt(const Absence& absence) { return wire::StampOf(absence.left()); }
 
@@ -58,6 +60,24 @@ void DropForgottenUpToFloor(LogState& log) {
 
 void DropAbsencesUpToBase(LogState& log) {
   EraseIf(log, [&](const Absence& absence) { return LeftAt(absence) <= log.base(); });
+}
+
+void NoteLapsed(LogState& log, const std::function<bool(NodeId)>& chosen) {
+  for (const Absence& absence : log.head.absences()) {
+    if (std::ranges::any_of(log.Nodes(absence.nodes()), chosen, &NodeList::Member::node))
+      wire::SetStamp(log.head.mutable_lapsed(), std::max(wire::StampOf(log.head.lapsed()), LeftAt(absence)));
+  }
+}
+
+void NoteGivenUp(LogState& log, Incarnation run) {
+  auto& runs = *log.head.mutable_given_up();
+  if (runs.size() >= kMaxGivenUp) runs.erase(runs.begin());
+  runs.Add(static_cast<uint32_t>(run));
+}
+
+bool MayHaveLapsed(const LogState& log, Incarnation run, Stamp synced) {
+  return log.base() <= synced && synced < wire::StampOf(log.head.lapsed()) &&
+         std::ranges::count(log.head.given_up(), static_cast<uint32_t>(run)) == 0;
 }
 
 size_t CountAbsent(const LogState& log) {

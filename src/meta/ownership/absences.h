@@ -17,6 +17,12 @@ void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeI
 void DropForgottenUpToFloor(LogState& log);
 void DropAbsencesUpToBase(LogState& log);
 
+// These two say why runs are about to be forgotten, which decides what becomes of one that returns.
+void NoteLapsed(LogState& log, const std::function<bool(NodeId)>& chosen);
+void NoteGivenUp(LogState& log, Incarnation run);
+// Whether a run that is not on the roster may have been taken off it with no order, and for no want of room.
+bool MayHaveLapsed(const LogState& log, Incarnation run, Stamp synced);
+
 size_t CountAbsent(const LogState& log);
 Stamp EarliestAbsence(const LogState& log);  // There is one.
 

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "meta/ownership/absences.h"
+
 namespace rangewell::meta {
 namespace {
 
@@ -50,6 +52,9 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     news().set_epoch(log_.epoch());
     news().set_term(log_.term());
     news().set_reset(attachment.state == Attachment::kToReset);
+    news().set_unordered(news().reset() &&
+                         MayHaveLapsed(log_.draft(), node.incarnation(),
+                                       attachment.memory_synced.value_or(attachment.synced)));
     attachment = {.state = Attachment::kAsked,
                   .serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),

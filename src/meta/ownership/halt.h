@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "wire/messages.pb.h"
@@ -14,6 +15,11 @@ namespace rangewell::meta {
 
 class Halt {
  public:
+  // How a finding begins if the pool has served from two histories. Each may have removed what the other
+  // has, so no lease is renewed.
+  static constexpr std::string_view kForked = "it has served from a ledger that had gone back";
+
+  bool forked() const { return fault_.starts_with(kForked) || finding_.starts_with(kForked); }
   const std::string& why() const { return fault_.empty() ? finding_ : fault_; }  // Empty if it does not hold.
   const std::string& finding() const { return finding_; }
   uint32_t until() const { return until_; }  // The number of the first generation that ends it.

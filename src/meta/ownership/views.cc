@@ -355,7 +355,9 @@ void Views::EndSucceededRuns() {
            (crowded || now >= roster[node].succeeded_at + kSucceededRunsKeptFor) &&
            now >= roster.UnheardForALeaseAt(roster[node]);
   };
-  if (std::ranges::any_of(roster.succeeded(), is_overdue)) ForgetNodes(is_overdue);
+  if (std::ranges::none_of(roster.succeeded(), is_overdue)) return;
+  NoteLapsed(log_.Amend(), is_overdue);
+  ForgetNodes(is_overdue);
 }
 
 size_t Views::MostAbsent() const {
@@ -378,9 +380,13 @@ bool Views::Names(const std::string& address) const {
 
 bool Views::Forget(const std::string& address) {
   const bool absent = address == wire::kAbsentNodes;
-  ForgetNodes([&](NodeId node) {
+  const auto named = [&](NodeId node) {
     return absent ? PlaceOf(node) == kAbsent : services_.roster[node].address() == address;
-  });
+  };
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (!node.up() && IsWelcome(node.id) && named(node.id)) NoteGivenUp(log_.Amend(), node.incarnation());
+  }
+  ForgetNodes(named);
   if (absent) return ForgetUnnamed();
   for (int i = 0; i < log_.draft().head.views_size(); ++i) {
     const wire::View& view = log_.draft().head.views(i);

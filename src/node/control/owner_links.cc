@@ -325,6 +325,9 @@ void OwnerLinks::HandleHeartbeat(Link& link, const wire::MetaHeartbeat& heartbea
   metas_last_listed_ = loop_.Now();
   for (const std::string& address : heartbeat.metas()) AddLink(address);
   NoteReach(link, heartbeat.unreachable());
+  if (IsInGenerationOf(link) && std::ranges::any_of(heartbeat.news(), &wire::ShardNews::unordered) &&
+      store_.stats().replicas > 0)
+    StayOut();
   if (heartbeat.has_generation()) FollowGeneration(link);
   if (IsInGenerationOf(link)) return HandleShards(link);
   Detach(shards_.StreamClosed(link.number));
@@ -381,6 +384,17 @@ void OwnerLinks::FollowGeneration(Link& link) {
   *pool_.mutable_generation() = server.generation();
   traffic_.stays_out = doubted_ = false;
   if (disk_labels_) disk_labels_->EnterWithMemory(pool_.generation(), entry);
+  SetLeases();
+  RenewLeases();
+}
+
+void OwnerLinks::StayOut() {
+  spdlog::error(
+      "the pool took this node for dead, since another had its address, and no longer knows which changes it "
+      "has missed. It stays out until `rangewell recover` is told to keep or drop its replicas");
+  doubted_ = true;
+  for (const auto& [number, link] : by_number_) Detach(shards_.StreamClosed(number));
+  shards_.EndLeases();
   SetLeases();
   RenewLeases();
 }

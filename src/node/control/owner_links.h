@@ -85,6 +85,7 @@ class OwnerLinks {
   bool IsOwn(Link& link, const wire::MetaHeartbeat& heartbeat) const;
   bool IsInGenerationOf(const Link& link) const;
   void FollowGeneration(Link& link);
+  void StayOut();
   wire::Stock MemoryStock(const kept::Control& saved) const;
   wire::Message Roll() const;
   void NoteReach(Link& link, bool unreachable);

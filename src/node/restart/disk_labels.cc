@@ -76,9 +76,7 @@ void DiskLabels::Recover() {
 
 void DiskLabels::WhenRecovered(io::Callback done) {
   on_recovered_ = std::move(done);
-  timer_->Set(loop_.Now(), [this] { Tick(); });
-  // Not from the timer: a stop that comes first would leave what kept memory has overflowed without a label.
-  if (scanned_ == logs_.size()) EndRecovery();
+  Tick();  // Not from the timer: a stop that came first would leave kept memory's overflow without a label.
 }
 
 void DiskLabels::EndRecovery() {

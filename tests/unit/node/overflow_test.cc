@@ -2,8 +2,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "io/epoll_loop.h"
+#include "node/restart/disk_labels.h"
 #include "node/restart/kept_memory.h"
-#include "node/store_disk.h"
+#include "node/store_with_disk.h"
 #include "storage/disk/disk_read.h"
 #include "storage/fake_drive.h"
 
@@ -163,6 +165,21 @@ TEST_F(OverflowTest, NothingIsSavedBesideReplicasThatMayBeAnotherPools) {
   const Restored restored = RestartWith(4 * kMiB, /*keep_labels=*/false);
   EXPECT_EQ(store_->disk_counters()->bytes_written, 0U);
   ExpectEachLossToBeCounted(restored);
+}
+
+using OverflowBesideAStalledScan = StoreWithDisk;
+
+// No label is written before that, so a stop would lose all that has just been saved.
+TEST_F(OverflowBesideAStalledScan, TheRecoveryEndsBeforeTheLoopCanTakeAStop) {
+  Start(4 * kMiB, 64 * kMiB, /*drives=*/2);
+  stalled_ = drives_[1];
+  io::EpollLoop loop;
+  DiskLabels labels(loop, *store_->disk(), /*pool_id=*/1, {});
+  labels.Recover();
+  Tick(120);  // As Overflow has waited.
+  bool ended = false;
+  labels.WhenRecovered([&] { ended = true; });
+  EXPECT_TRUE(ended);
 }
 
 }  // namespace

@@ -418,6 +418,27 @@ TEST_P(Unproved, AForkIsNoticedAfterManyTakeovers) {
   ExpectStillRemoved();
 }
 
+// The pool has served an object that was removed, and nothing could show that until a witness returned.
+TEST_P(Unproved, APoolThatFindsItsHistoryForkedStopsServing) {
+  Begin({.metas = 1 + GetParam() % 2, .shards = 1});
+  PutOnASleeper();
+  const LedgerService::Contents backup = sim->ledger().contents();
+  ASSERT_TRUE(Remove("k").yes);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  sim->ReplaceLedger(backup);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  sim->Resume(*sleeper);
+  sim->scheduler().RunUntil([&] { return Served(version); }, 30s);
+  ASSERT_TRUE(Served(version));
+  sim->Resume(sim->nodes()[(GetParam() + 1) % 4]);
+  sim->scheduler().RunUntil([&] { return !Served(version); }, kLeaseWait + 5s);
+  EXPECT_TRUE(Halted());
+  sim->scheduler().RunUntil([&] { return Served(version); }, 1min);
+  EXPECT_FALSE(Served(version));
+  sim.reset();  // The checks object to the time before the witness returned.
+}
+
 // The later seeds have more than the log remembers.
 TEST_P(Unproved, WithASoundLedgerNoNumberOfTakeoversKeepsAnythingOut) {
   Begin({.metas = 1, .shards = 1});

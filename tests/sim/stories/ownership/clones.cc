@@ -1,5 +1,6 @@
 // A node on a clone of a running machine takes the original's address. It looks just like a restart.
 #include "stories/story.h"
+#include "wire/absent_nodes.h"
 
 namespace rangewell::sim {
 namespace {
@@ -46,6 +47,23 @@ class Clones : public Story {
     Heal();
     sim->Resume(original());
     Until([&] { return HasLease(); });
+  }
+
+  void ReplaceTheOriginalForLong() {
+    BeginWithTheOriginal();
+    sim->Pause(original());
+    StartTheClone();
+    sim->RunFor(11min);
+    original().supplanted = true;
+    if (GetParam() > 2) RestartMetas(), sim->RunFor(20s);
+  }
+
+  void ExpectTheOriginalToStayOut() {
+    StopTheClone();
+    sim->Resume(original());
+    EXPECT_FALSE(sim->RunUntil([&] { return HasLease(); }, 30s));
+    EXPECT_EQ(original().node->stats().replicas, 2);
+    EXPECT_EQ(sim->metas()[0].meta->Describe().unproved_size(), 1);
   }
 
   Program& original() { return sim->nodes()[0]; }
@@ -103,20 +121,37 @@ TEST_P(Clones, AnOriginalThatIsBackWithinTenMinutesLosesOnlyWhatWasRemoved) {
   EXPECT_CODE(Read("kept"), kOk);
 }
 
-TEST_P(Clones, OneThatIsLaterBringsNothingBack) {
-  BeginWithTheOriginal();
-  sim->Pause(original());
-  StartTheClone();
-  sim->RunFor(GetParam() > 2 ? 15min : 11min);
+TEST_P(Clones, OneThatIsLaterStaysOutWholeUntilItIsToldToDrop) {
+  ReplaceTheOriginalForLong();
   EXPECT_CODE(Remove("k"), kOk);
   EXPECT_EQ(Total(&meta::Stats::tombstones), 0);
-  StopTheClone();
-  sim->Resume(original());
-  // The checks take the loss of "kept" for a violation, and stop there. It is the price of forgetting.
-  sim->scheduler().RunUntil([&] { return HasLease(); }, 10s);
-  EXPECT_TRUE(HasLease());
+  ExpectTheOriginalToStayOut();
+  EXPECT_CODE(Read("k"), kMiss);
+  RecoverAndDrop();
+  Until([&] { return HasLease(); });
   EXPECT_EQ(original().node->stats().replicas, 0);
-  sim.reset();
+}
+
+TEST_P(Clones, OrToKeep) {
+  ReplaceTheOriginalForLong();
+  ExpectTheOriginalToStayOut();
+  RecoverAndKeep();
+  Until([&] { return HasLease(); });
+  EXPECT_CODE(Read("kept"), kOk);
+}
+
+TEST_P(Clones, ANodeThatAnOperatorForgotNeedsNoFurtherOrderThoughALaterRunHasLapsed) {
+  BeginWithTheOriginal();
+  sim->Pause(original());
+  sim->RunFor(20s);
+  ASSERT_TRUE(sim->Forget(GetParam() % 2 == 0 ? original().address : std::string(wire::kAbsentNodes)).ok());
+  ASSERT_TRUE(Remove("k").ok() && Remove("kept").ok());
+  Restart(other());
+  sim->RunFor(11min);
+  ASSERT_TRUE(Head("k").has_lapsed());
+  sim->Resume(original());
+  Until([&] { return HasLease(); });
+  EXPECT_EQ(original().node->stats().replicas, 0);
 }
 
 TEST_P(Clones, OneThatAnotherServerHearsIsNotForgotten) {
