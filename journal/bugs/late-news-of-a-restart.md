@@ -14,5 +14,12 @@ It is not proven to be what happened in that run, where SQLite was also locked f
 ## Still open
 
 The story at first delayed only the node's packets, and 3 of its 8 seeds still failed with the fix. In the one that was traced, the stream was reset before the farewell had arrived. The owner then sees a crash.
-Waiting for every crashed node would cost each reader of a lost object 5 s. The node could instead keep its streams until the servers close them, which would delay each stop. That was not built, and would not help a stream that is reset for another reason.
-`AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost` shows it.
+Waiting for every crashed node would cost each reader of a lost object 5 s. `AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost` shows it, with a stream that something else resets.
+
+## The node's own close reset its streams
+
+A node closed each stream straight after its farewell. An order that was on its way then drew a reset, and the server could lose the farewell. Once a new run proved nothing, that cost the node's keys 11 s at an orderly stop under load.
+It showed when another change moved the seeds of `NothingWaitsForARunThatLeftOnlyItsDisks`. The node now keeps its streams until the servers close them, for 250 ms at most, so a stop takes one more round trip.
+The test is `NothingWaitsForARunThatStoppedWhileOrdersWereOnTheirWay`.
+
+The same move showed a fault in `AnOldCopyIsRefusedOnceTheLogHasComeRound`. It waited for a checkpoint above a stamp that was up to 100 ms later than the last drop, and a checkpoint moves only to pass a drop. It now removes another key after that stamp, and asserts the same.

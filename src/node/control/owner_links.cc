@@ -22,6 +22,7 @@ constexpr Duration kUnnamedAfter = 2 * kHeartbeatInterval;
 // Nodes learn of a new secret together, and a put fails if it loses touch with all its holders at once.
 constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
+constexpr Duration kAwaitPartingFor = 250ms;
 constexpr size_t kMaxLinks = 1024;
 constexpr size_t kMaxIdleConnections = 16;
 constexpr size_t kReplicasPerSweep = 128;  // Readers wait meanwhile.
@@ -140,7 +141,16 @@ void OwnerLinks::RecoverDisks() {
 }
 
 void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
-  disk_labels_ ? disk_labels_->Close(std::move(done)) : done(true);
+  auto closed = [this, done = std::move(done), until = loop_.Now() + kAwaitPartingFor](bool answered) {
+    AwaitParting(until, [done, answered] { done(answered); });
+  };
+  disk_labels_ ? disk_labels_->Close(std::move(closed)) : closed(true);
+}
+
+void OwnerLinks::AwaitParting(Time until, const io::Callback& done) {
+  const auto is_parting = [](const Link& link) { return link.parting != nullptr; };
+  if (loop_.Now() >= until || std::ranges::none_of(std::views::values(links_), is_parting)) return done();
+  heartbeat_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
 }
 
 // A node that has no pool yet may have replicas from its drives.
@@ -185,6 +195,7 @@ void OwnerLinks::Dial(Link& link) {
 }
 
 void OwnerLinks::Closed(Link& link, const std::string& why) {
+  if (link.parting) return link.parting.reset();
   bool news = std::exchange(link.last_fate, why) != why;
   if (std::exchange(link.answered, false)) {
     spdlog::warn("lost the meta server {}: {}", link.address, why);
@@ -284,6 +295,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
 }
 
 void OwnerLinks::Handle(Link& link, wire::Message& message) {
+  if (link.parting) return;
   link.answered = true;
   // An owner must hear of a loss before it hears the outcome of any later order.
   ReportLosses();
@@ -587,6 +599,7 @@ void OwnerLinks::Stop(Farewell farewell) {
     if (!link.channel) continue;
     link.channel->Send(goodbye);
     link.channel->FlushLast();
+    if (link.answered) link.parting = std::move(link.channel);
     link.channel.reset();
     Detach(shards_.StreamClosed(link.number));
   }

@@ -33,10 +33,10 @@ class OwnerLinks {
   void Resume(kept::Control saved, bool damaged);  // It is of this pool, or of none.
   void RecoverDisks();                             // On any thread, and always before Start.
   void Start();
-  // Gives up its leases, and closes its streams.
+  // Gives up its leases, and says so.
   enum class Farewell { kForGood, kRestarting, kLeavingDisks };
   void Stop(Farewell farewell);
-  void CloseDisks(std::function<void(bool)> done);  // As DiskLabels::Close.
+  void CloseDisks(std::function<void(bool)> done);  // As DiskLabels::Close. It also waits for the farewell.
   kept::Control Save() const;
   kept::Control SaveWithQuotas() const;
   bool has_pool() const { return shards_.size() > 0; }
@@ -57,6 +57,9 @@ class OwnerLinks {
     uint64_t number = 0;  // For the ShardTable.
     std::string address;
     std::unique_ptr<wire::Channel> channel;  // Null while waiting to dial again.
+    // It has carried the farewell, and stays open until the server closes it. A close from this end would
+    // reset it if anything were on its way, and the server might then see only a crash.
+    std::unique_ptr<wire::Channel> parting;
     std::unique_ptr<io::Timer> redial;
     Time last_named;       // When a meta server last listed this one.
     bool resting = false;  // It is waiting longer than usual to dial again.
@@ -71,6 +74,7 @@ class OwnerLinks {
     bool foreign = false;
   };
   void BeginDialing();
+  void AwaitParting(Time until, const io::Callback& done);
   void SetLeases();
   void AddLink(const std::string& address);
   void Dial(Link& link);

@@ -476,6 +476,8 @@ TEST_P(Disks, AnOldCopyIsRefusedOnceTheLogHasComeRound) {
   BeginWithOneCopy(/*drives=*/1);
   PutUntil([&] { return !holder->Holds(version); });
   const Stamp evicted = StampAt(Head("k").checkpoint().epoch(), Owner("k").loops.front()->Now());
+  // A checkpoint moves only to pass some drop, and the eviction's was up to 100 ms before that stamp.
+  ASSERT_TRUE(Remove("other " + std::to_string(puts - 1)).yes);
   Until([&] { return wire::StampOf(Head("k").checkpoint()) > evicted; });
   sim->RunFor(1s);
   const uint64_t tombstones = Total(&Stats::tombstones);

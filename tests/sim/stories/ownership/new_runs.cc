@@ -69,6 +69,27 @@ TEST_P(NewRuns, WhatItLostIsRepairedAtOnce) {
   EXPECT_TRUE(sim->RunUntil([&] { return Holders("k").size() == 2; }, 500ms));
 }
 
+// Orders arrive after its farewell has left, and the server is slow to read that.
+TEST_P(NewRuns, NothingWaitsForARunThatStoppedWhileOrdersWereOnTheirWay) {
+  Begin({.metas = 1, .shards = 1});
+  Program& meta = sim->metas()[0];
+  for (Program& node : sim->nodes()) {
+    sim->RunFor(12s);
+    ASSERT_TRUE(Put("k", /*replicas=*/4).yes);
+    Slow(meta.id(), node.id(), 20ms);
+    Call& remove = sim->Remove(0, "k", 2s);
+    sim->RunFor(10ms);
+    sim->Pause(meta);
+    sim->Stop(node);
+    sim->RunFor(100ms);
+    sim->Resume(meta);
+    EXPECT_CODE(sim->Await(remove), kOk);
+    Until([&] { return !node.running(); });
+    Heal();
+    sim->Start(node);
+  }
+}
+
 TEST_P(NewRuns, NothingWaitsForARunThatLeftOnlyItsDisks) {
   Program& holder = BeginWithOneCopyOnADisk();
   std::string in_memory;
