@@ -76,6 +76,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
         add({"--domain", fmt::format("zone:{}", shape.zones.Of(IndexOf(server.target)))});
     } else {
       add({"--pool", address_, "--memory", std::to_string(shape.node_bytes)});
+      add({"--overcommit"});  // Or hundreds of nodes would be taking their memory while they are measured.
       add({"--domain", shape.zones.are_domains ? fmt::format("zone:{}", shape.zones.Of(server.target.index))
                                                : ToString(server.target)});
       if (shape.replica_logs) add({"--replica-log", ReplicaLogOf(server.log)});

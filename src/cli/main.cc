@@ -478,7 +478,8 @@ class CommandLine {
 
   static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory, bool& overcommit) {
     command
-        ->add_flag("--overcommit", overcommit, "Allow more --memory than there is, for nodes that never fill")
+        ->add_flag("--overcommit", overcommit,
+                   "Take memory only as objects need it, and allow more --memory than there is")
         ->transform(kSwitch);
     return command->add_option("--memory", memory, "Memory for objects on a node, such as 512MiB or 200GB")
         ->transform(kSize)

@@ -58,6 +58,17 @@ uint64_t ControlGroupMemoryLimit(const fs::path& root) {
   return least;
 }
 
+double AvailableShareOfMemory(const fs::path& root) {
+  std::ifstream lines(root / "proc/meminfo");
+  double total = 0;
+  double amount = 0;
+  for (std::string name, unit; lines >> name >> amount && std::getline(lines, unit);) {
+    if (name == "MemTotal:") total = amount;
+    if (name == "MemAvailable:" && total > 0) return amount / total;
+  }
+  return 0;
+}
+
 std::string BootId() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;

@@ -15,6 +15,9 @@ int UsableCores(const std::filesystem::path& root = "/");
 // In bytes. UINT64_MAX if its control groups set none.
 uint64_t ControlGroupMemoryLimit(const std::filesystem::path& root = "/");
 
+// The share of the host's memory that can be had without swapping, or 0 if /proc does not tell.
+double AvailableShareOfMemory(const std::filesystem::path& root = "/");
+
 // Names the running kernel, which its containers share. Empty if /proc does not tell.
 std::string BootId();
 

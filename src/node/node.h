@@ -34,6 +34,8 @@ class Node {
   // Memory that was kept can be read at once, but takes no new objects until it has been copied. This copies
   // some, if there is any left. It takes long, so it is for the thread that called Join.
   bool Thaw() { return arena_->ThawOne(); }
+  // For the same thread, afterwards. As Arena::WarmSome.
+  bool Warm() { return arena_->WarmSome(); }
 
   // On the first loop, just before the process ends. It serves nothing more, and the pool does not wait for
   // it, though it expects what is on its drives to come back.

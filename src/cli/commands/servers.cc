@@ -155,10 +155,24 @@ Status DepositMemory(node::Node& node, const std::string& custodian, std::vector
   return status;
 }
 
+// False when it is over. Memory that no object needs yet is not worth making the host short of it.
+bool WarmSome(node::Node& node) {
+  constexpr double kShareToLeave = 0.1;
+  if (io::AvailableShareOfMemory() < kShareToLeave) {
+    spdlog::info("the host is short of memory, so this node takes the rest of its own only as it fills");
+    return false;
+  }
+  if (node.Warm()) return true;
+  spdlog::info("has taken its memory ahead of puts, as far as the kernel allows");
+  return false;
+}
+
 // Gives the signal that stops the node.
-int AwaitStop(node::Node& node, const StopSignals& stop) {
+int AwaitStop(node::Node& node, const StopSignals& stop, bool warms) {
   for (;;) {
-    const int signal = node.Thaw() ? stop.WaitFor(0s) : stop.Wait();
+    const bool thawed = node.Thaw();
+    if (!thawed && warms) warms = WarmSome(node);
+    const int signal = thawed || warms ? stop.WaitFor(0s) : stop.Wait();
     if (signal != 0 && signal != SIGUSR1) return signal;
     // For whoever is about to stop an empty node, and can't have a meta server drain it.
     if (signal == SIGUSR1 && node.store().DrainIfEmpty())
@@ -218,8 +232,8 @@ Status RunNode(const NodeOptions& options) {
   }
   (*node)->Join(std::move(memory), [] { std::this_thread::sleep_for(1ms); });
 
-  const bool may_restart = AwaitStop(**node, process->stop) != SIGINT && !options.custodian.empty() &&
-                           HasCustodian(options.custodian);
+  const bool may_restart = AwaitStop(**node, process->stop, /*warms=*/!options.overcommit) != SIGINT &&
+                           !options.custodian.empty() && HasCustodian(options.custodian);
   std::promise<bool> said, closed;
   threads.loops().front()->Post([&] {
     if (!may_restart) (*node)->SayGoodbye();

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/check.h"
@@ -14,7 +15,9 @@ namespace rangewell::io {
 namespace {
 
 constexpr int kPrivate = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1. Older C libraries lack the name.
+// Older C libraries lack these names.
+constexpr int kMadvisePopulateWrite = 23;  // MADV_POPULATE_WRITE, of Linux 5.14.
+constexpr int kMadviseCollapse = 25;       // MADV_COLLAPSE, of Linux 6.1.
 
 bool MapAt(Buffer place, int protection, int flags, int descriptor) {
   if (mmap(place.data(), place.size(), protection, flags | MAP_FIXED, descriptor, 0) == MAP_FAILED)
@@ -91,5 +94,20 @@ void DiscardSharedMemory(Buffer place) { madvise(place.data(), place.size(), MAD
 
 // Most distributions turn huge pages off for shared memory, but this request works all the same.
 void UseHugePages(Buffer place) { madvise(place.data(), place.size(), kMadviseCollapse); }
+
+// A range with no page at all does not become a huge page. Each call holds the lock of the process's memory
+// map, so none takes more than a huge page's worth of small ones.
+bool Populate(Buffer place) {
+  const auto populate = [&](size_t bytes_of_each) {
+    for (size_t at = 0; at < place.size(); at += kHugePageBytes) {
+      if (madvise(&place[at], std::min(bytes_of_each, place.size() - at), kMadvisePopulateWrite) != 0)
+        return false;
+    }
+    return true;
+  };
+  if (!populate(1)) return false;
+  UseHugePages(place);
+  return populate(kHugePageBytes);
+}
 
 }  // namespace rangewell::io

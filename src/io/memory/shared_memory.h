@@ -63,4 +63,8 @@ void DiscardSharedMemory(Buffer place);
 // Asks the kernel to back `place`, of which some has been written, with huge pages. It may decline.
 void UseHugePages(Buffer place);
 
+// Has the kernel back all of `place` now, with huge pages if it will. No byte changes, so other threads may
+// be using it. False if the kernel has no memory, or is older than 5.14.
+bool Populate(Buffer place);
+
 }  // namespace rangewell::io

@@ -158,7 +158,7 @@ bool Arena::Allocate(std::string_view name_space, size_t count, PageRuns& runs) 
     const size_t longest = in_use.empty() ? 0 : in_use.front()->free.longest();
     if (longest < std::min(count, pages_per_block_) && next_vacant != vacant.end()) {
       Slab* slab = in_use.emplace_back(*next_vacant++);
-      if (!slab->Serves(audience)) replaced.push_back(Renew(slab - slabs_.data(), audience));
+      if (!slab->Serves(audience)) replaced.push_back(Assign(slab - slabs_.data(), audience));
     } else {
       std::ranges::pop_heap(in_use, shorter);
     }
@@ -195,16 +195,24 @@ Buffer Arena::BytesOf(size_t slab) const {
 }
 
 // Gives an empty slab new memory. Its earlier audience keeps the old, and so sees nothing of what follows.
-io::Descriptor Arena::Renew(size_t index, const Audience& audience) {
+io::Descriptor Arena::Renew(size_t index) {
   Slab& slab = slabs_[index];
   const Buffer bytes = BytesOf(index);
   io::Descriptor old = std::move(slab.descriptor);
   // Even if it is for nobody, since only shared memory can outlive the process.
   slab.descriptor = io::PlaceSharedMemory(bytes, kSlabName, io::MappedRange::Access::kRead);
-  slab.serial = ++last_serial_;
-  slab.audience = audience;
+  slab.serial = 0;
+  slab.audience = {};
   const size_t first_huge_page = (bytes.data() - memory_.bytes().data()) / io::kHugePageBytes;
   for (size_t i = 0; i < bytes.size() / io::kHugePageBytes; ++i) filled_[first_huge_page + i] = false;
+  return old;
+}
+
+io::Descriptor Arena::Assign(size_t index, const Audience& audience) {
+  Slab& slab = slabs_[index];
+  io::Descriptor old = slab.serial == 0 && slab.descriptor ? io::Descriptor() : Renew(index);
+  slab.serial = ++last_serial_;
+  slab.audience = audience;
   return old;
 }
 
@@ -320,8 +328,7 @@ io::Descriptor Arena::LendSlab() {
   for (size_t index = slabs_.size(); index-- > 0;) {
     Slab& slab = slabs_[index];
     if (!MayLend(slab)) continue;
-    io::Descriptor memory = Renew(index, Audience());
-    slab.serial = 0;
+    io::Descriptor memory = Renew(index);
     slab.lent = true;
     ++lent_slabs_;
     free_pages_ -= slab.size;

@@ -27,8 +27,9 @@ namespace rangewell::storage {
 // Safe to use from any thread.
 class Arena {
  public:
-  // Reserves address space only. The kernel supplies memory as pages are first filled. `credentials` are
-  // those of the readers who will be shown pages. Unless they have a secret there is just one audience.
+  // Reserves address space only. The kernel supplies memory as pages are first filled, or are warmed.
+  // `credentials` are those of the readers who will be shown pages. Unless they have a secret there is just
+  // one audience.
   static Result<std::unique_ptr<Arena>> Reserve(uint64_t bytes, access::CredentialsPtr credentials = nullptr);
 
   // Appends all `count` pages for an object of that namespace, or none. They are adjacent where they can be.
@@ -38,6 +39,11 @@ class Arena {
 
   // Says that an allocated page has been written to, so that the memory around it can become a huge page.
   void NoteFilled(const std::byte* address);
+
+  // Has the kernel supply the next few megabytes now, since a write to new memory takes three times as long.
+  // It changes no byte. False once it has been through all, or if the kernel refuses. It takes milliseconds,
+  // and is for the thread that thaws, when that has no more to do.
+  bool WarmSome();
 
   // Whether a reader of the object in this allocated page may be left able to see the page.
   bool MayExpose(PageNumber page) const {
@@ -130,7 +136,7 @@ class Arena {
 
     size_t size;  // In pages. The last slab may be short.
     size_t used = 0;
-    uint64_t serial = 0;  // 0 until it has memory of its own.
+    uint64_t serial = 0;  // 0 while it has no memory, or only such as nobody has seen or written.
     Audience audience;
     io::Descriptor descriptor;  // None if its memory is private.
     bool lent = false;
@@ -152,7 +158,8 @@ class Arena {
   Buffer BytesOf(size_t slab) const;
   bool IsFrozen(size_t slab) const;
   io::Descriptor CopyToNewMemory(size_t index, std::unique_lock<std::mutex>& lock);
-  io::Descriptor Renew(size_t slab, const Audience& audience);
+  io::Descriptor Renew(size_t slab);
+  io::Descriptor Assign(size_t slab, const Audience& audience);
   Slab* BestFit(const Audience& audience, size_t count);
   PageRun Take(Slab& slab, size_t most);
   bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == pages_per_slab_; }
@@ -167,6 +174,7 @@ class Arena {
   mutable std::mutex mutex_;
   std::vector<Slab> slabs_;
   uint64_t last_serial_ = 0;
+  size_t warmed_bytes_ = 0;
   std::optional<std::string> first_namespace_;  // `mutex_` guards this, and changes to the next two.
   std::atomic<bool> has_several_namespaces_ = false;
   std::atomic<bool> has_lent_to_kernel_ = false;

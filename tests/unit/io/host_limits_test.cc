@@ -34,6 +34,12 @@ TEST_F(HostLimits, CoresFollowTheAffinity) {
   }).join();
 }
 
+TEST_F(HostLimits, AvailableMemoryIsNotJustTheFree) {
+  EXPECT_EQ(AvailableShareOfMemory(root_), 0);
+  Write("proc/meminfo", "MemTotal:    4000 kB\nMemFree:  10 kB\nMemAvailable:   1000 kB\nBuffers: 5 kB");
+  EXPECT_EQ(AvailableShareOfMemory(root_), 0.25);
+}
+
 TEST_F(HostLimits, TheLeastLimitOfAnyGroupAboveCounts) {
   const int without_quota = UsableCores(root_);
   Write("proc/self/cgroup", "0::/pod/container");
