@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "io/tls/handshake_secrets.h"
 #include "io/tls/session_cache.h"
 
 namespace rangewell::io {
@@ -43,6 +44,7 @@ TlsContext::TlsContext()
   SSL_CTX_set_num_tickets(context, 0);                          // Only a TlsStream resumes sessions.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);  // A server keeps nothing for them.
   SSL_CTX_set_session_ticket_cb(context, nullptr, UseWithoutRenewing, nullptr);
+  tls::HandshakeSecrets::Enable(context);
   // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.

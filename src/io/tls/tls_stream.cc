@@ -4,7 +4,6 @@
 #include <openssl/ssl.h>
 
 #include <array>
-#include <cstring>
 
 #include "base/check.h"
 #include "base/ids.h"
@@ -14,16 +13,10 @@ namespace rangewell::io {
 namespace {
 
 // OpenSSL says nothing to a peer that does not speak TLS. This alert lets such a peer work out what is wrong.
-constexpr std::string_view kWrongProtocolAlert{"\x15\x03\x03\x00\x02\x02\x46", 7};
+constexpr std::array<uint8_t, 7> kWrongProtocolAlert = {tls::kAlert, 3, 3, 0, 2, 2, SSL_AD_PROTOCOL_VERSION};
 
-constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-// Several records share a system call. A peer that stalls can make a stream keep this much each way.
-constexpr size_t kBatchBytes = 4 * kRecordBytes;
-// And several batches share a turn of the loop, and fill their packets.
-constexpr size_t kBytesPerWrite = 4 * kBatchBytes;
-constexpr size_t kMinRead = 4 * kKiB;
-// Most of a process's connections are idle at any moment, and keep no more than this.
-constexpr size_t kIdleBytes = 1 * kKiB;
+// Several batches share a turn of the loop, and fill their packets.
+constexpr size_t kBytesPerWrite = 4 * tls::RecordWriter::kBatchBytes;
 
 // RFC 9266. Empty if it fails.
 std::string ExportBinding(SSL* session) {
@@ -34,14 +27,11 @@ std::string ExportBinding(SSL* session) {
   return result == 1 ? binding : "";
 }
 
-size_t BytesIn(std::span<const iovec> buffers) {
-  size_t bytes = 0;
-  for (const iovec& buffer : buffers) bytes += buffer.iov_len;
-  return bytes;
-}
-
-void Empty(std::string& buffer) {
-  buffer.capacity() > kIdleBytes ? std::string().swap(buffer) : buffer.clear();
+// RFC 6066, section 4.
+size_t MaxContent(const SSL* session) {
+  const int code = SSL_SESSION_get_max_fragment_length(SSL_get0_session(session));
+  const bool limited = code >= TLSEXT_max_fragment_length_512 && code <= TLSEXT_max_fragment_length_4096;
+  return limited ? size_t{256} << code : tls::kMaxContentBytes;
 }
 
 }  // namespace
@@ -50,7 +40,9 @@ BIO_METHOD* TlsStream::Transport() {
   static BIO_METHOD* const transport = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "rangewell stream");
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t length, size_t* written) {
-      static_cast<TlsStream*>(BIO_get_data(bio))->unsent_.append(bytes, length);
+      // Nothing that it makes after the handshake may leave, since the writer uses the same nonces.
+      TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      if (!stream.writer_) stream.unsent_.insert(stream.unsent_.end(), bytes, bytes + length);
       *written = length;
       return 1;
     });
@@ -75,11 +67,11 @@ TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext
   SSL* session = session_.get();
   BIO* bio = BIO_new(Transport());
   RW_CHECK(session != nullptr && bio != nullptr);
-  SSL_clear_mode(session, SSL_MODE_AUTO_RETRY);  // See Decrypt. Only here, since Asio's streams need it.
+  secrets_.Watch(session);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session, bio, bio);
-  SSL_set_read_ahead(session, 0);  // So that it never holds a whole record of which HoldsInput does not know.
+  SSL_set_read_ahead(session, 0);  // So that it takes nothing of what follows the handshake.
   if (address) {
     ExpectHost(session, std::string(HostOf(*address)));
     address_ = *address;
@@ -94,18 +86,16 @@ TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext
 }
 
 TlsStream::~TlsStream() {
-  if (!handshake_done_ || failed() || inner_closed_ || !unsent_.empty()) return;
-  SSL_shutdown(session_.get());
-  ERR_clear_error();
-  const iovec goodbye{unsent_.data(), unsent_.size()};
-  if (!unsent_.empty()) inner().Write({&goodbye, 1});
+  if (writer_ && !failed() && !inner_closed_ && unsent_.empty())
+    Send(writer_->Encrypt(tls::Alert::kCloseNotify));
 }
 
 // The handshake reads just what it needs, so that a stranger is given no buffer.
 size_t TlsStream::GiveToOpenSsl(char* room, size_t length) {
-  if (handshake_done_) {
-    const size_t given = input_.copy(room, length);
-    input_.remove_prefix(given);
+  if (reader_) {
+    const size_t given = std::min(length, ticket_.size());
+    std::copy_n(ticket_.begin(), given, room);
+    ticket_ = ticket_.subspan(given);
     return given;
   }
   const iovec buffer{room, length};
@@ -125,27 +115,9 @@ OpeningStream::Need TlsStream::Shake() {
   if (!Flush()) return Need::kRoom;
   if (result != 1) return Need::kInput;
   binding_ = ExportBinding(session_.get());
-  if (binding_.empty()) return FailHandshake();
-  handshake_done_ = true;
-  if (resumed()) sessions_.reset();
+  if (binding_.empty() || !secrets_.complete()) return FailHandshake();
+  BeginRecords();
   return Need::kNothing;
-}
-
-bool TlsStream::resumed() const { return SSL_session_reused(session_.get()) == 1; }
-
-void TlsStream::KeepSession() {
-  if (!failed() && SSL_SESSION_has_ticket(SSL_get0_session(session_.get())) == 1)
-    std::exchange(sessions_, nullptr)->Keep(address_, session_.get());
-}
-
-bool TlsStream::Flush(bool more_to_come) {
-  if (unsent_.empty()) return true;
-  const iovec buffer{unsent_.data(), unsent_.size()};
-  const Moved moved = more_to_come ? inner().WriteWithMoreToCome({&buffer, 1}) : inner().Write({&buffer, 1});
-  inner_closed_ |= moved.closed;
-  if (moved.closed && !handshake_done_) Fail();  // Later on, what has arrived can still be read.
-  moved.bytes == unsent_.size() ? Empty(unsent_) : void(unsent_.erase(0, moved.bytes));
-  return unsent_.empty();
 }
 
 OpeningStream::Need TlsStream::FailHandshake() {
@@ -165,108 +137,100 @@ OpeningStream::Need TlsStream::FailHandshake() {
                               X509_verify_cert_error_string(verdict)};
   } else if (plain_peer) {
     why = {Code::kDenied, "this process uses TLS and the peer does not: turn it on for both or for neither"};
-    if (unsent_.empty()) unsent_ = kWrongProtocolAlert;
+    if (unsent_.empty()) unsent_.assign(kWrongProtocolAlert.begin(), kWrongProtocolAlert.end());
   }
   Fail(std::move(why));
   Flush();
   return Need::kNothing;
 }
 
+void TlsStream::BeginRecords() {
+  const SSL* session = session_.get();
+  const SSL_CIPHER* suite = SSL_get_current_cipher(session);
+  const bool dialed = SSL_is_server(session) == 0;
+  const tls::HandshakeSecrets secrets = std::exchange(secrets_, {});
+  tls::RecordReader::OnTicket on_ticket;
+  if (dialed) on_ticket = [this](tls::ConstBytes ticket) { KeepSession(ticket); };
+  reader_.emplace(suite, dialed ? secrets.of_server : secrets.of_dialer, std::move(on_ticket));
+  writer_.emplace(suite, dialed ? secrets.of_dialer : secrets.of_server, secrets.records_made,
+                  records_per_key_, MaxContent(session));
+  resumed_ = SSL_session_reused(session) == 1;
+  if (!dialed || resumed_) session_.reset();
+}
+
+// OpenSSL can open the server's first record too, and that is where a ticket comes.
+void TlsStream::KeepSession(tls::ConstBytes ticket) {
+  if (!session_) return;
+  ticket_ = ticket;
+  char none = 0;
+  const int error = SSL_get_error(session_.get(), SSL_read(session_.get(), &none, 1));
+  ERR_clear_error();
+  ticket_ = {};
+  if (error == SSL_ERROR_WANT_READ && SSL_SESSION_has_ticket(SSL_get0_session(session_.get())) == 1)
+    sessions_->Keep(address_, session_.get());
+}
+
 // It is damage or tampering on the way, and another connection may do better.
-void TlsStream::FailSession(int error) {
-  Fail({Code::kUnavailable, error == SSL_ERROR_ZERO_RETURN ? "the peer closed the connection"
-                                                           : "TLS failed: " + TakeOpenSslError()});
-  Flush();  // OpenSSL's alert.
+void TlsStream::EndSession() {
+  const auto& [reason, alert] = *reader_->ending();
+  Fail({Code::kUnavailable, reason});
+  if (alert && Flush()) Send(writer_->Encrypt(*alert));
 }
 
 Moved TlsStream::Read(std::span<const iovec> into) {
   if (!Open()) return {.closed = failed()};
-  std::array<char, kBatchBytes + kKiB> records;
-  if (!HoldsInput()) {
-    const iovec room{records.data(), std::clamp(BytesIn(into) + kKiB, kMinRead, records.size())};
-    const Moved moved = inner().Read({&room, 1});
-    inner_closed_ |= moved.closed;
-    if (moved.bytes == 0) return moved;
-    input_ = {records.data(), moved.bytes};
-  }
-  const size_t bytes = Decrypt(into);
-  if (sessions_) KeepSession();
-  if (input_.empty()) {
-    Empty(received_);
-  } else if (received_.empty()) {
-    input_ = received_.assign(input_);
-  }
-  return {.bytes = bytes, .closed = bytes == 0 && failed()};
+  const Moved moved = reader_->Read(inner(), into);
+  inner_closed_ |= moved.closed;
+  if (reader_->has_opened_a_record()) session_.reset();
+  if (reader_->TakeRequestForNewKey()) writer_->ChangeKeySoon();
+  if (reader_->ending()) EndSession();
+  return moved;
 }
 
-// It stops at a record that has no bytes for the user, so that a flood of those takes turns with other work.
-size_t TlsStream::Decrypt(std::span<const iovec> into) {
-  ERR_clear_error();
-  size_t total = 0;
-  for (const iovec& buffer : into) {
-    for (size_t filled = 0, more = 0; filled < buffer.iov_len; filled += more, total += more) {
-      if (SSL_read_ex(session_.get(), static_cast<char*>(buffer.iov_base) + filled, buffer.iov_len - filled,
-                      &more) == 1)
-        continue;
-      if (const int error = SSL_get_error(session_.get(), 0); error != SSL_ERROR_WANT_READ)
-        FailSession(error);
-      return total;
-    }
-  }
-  return total;
-}
-
-bool TlsStream::HoldsInput() const { return !input_.empty() || SSL_pending(session_.get()) > 0; }
-
-// OpenSSL does not say how much it has of the record that is arriving.
+// What is held mostly stays under the allowance, so the inner stream's mark seldom changes.
 void TlsStream::WakeOnlyFor(size_t bytes) {
-  const size_t may_hold = input_.size() + SSL3_RT_MAX_PACKET_SIZE;
+  const size_t may_hold = std::max(reader_ ? reader_->held_bytes() : 0, 2 * tls::kMaxRecordBytes);
   inner().WakeOnlyFor(bytes - std::min(bytes - 1, may_hold));
 }
 
 Moved TlsStream::Write(std::span<const iovec> from) {
   if (!Open()) return {.closed = failed()};
-  const size_t offered = std::min(BytesIn(from), kBytesPerWrite);
+  tls::Cursor source(from);
+  const size_t offered = std::min(source.left(), kBytesPerWrite);
   size_t bytes = 0;
-  while (bytes < offered) {
-    if (unreported_ == 0) Encrypt(from, bytes, std::min(offered - bytes, kBatchBytes));
-    if (failed() || !Flush(/*more_to_come=*/bytes + unreported_ < offered)) break;
-    const size_t more = std::min(unreported_, offered - bytes);
-    unreported_ -= more;
-    bytes += more;
+  if (unreported_ > 0 && Flush(/*more_to_come=*/unreported_ < offered)) {
+    bytes = std::min(unreported_, offered);
+    unreported_ -= bytes;
+    source.Advance(bytes, [](tls::Bytes, size_t) {});
   }
-  return {.bytes = bytes, .closed = bytes == 0 && (failed() || inner_closed_)};
+  while (unreported_ == 0 && bytes < offered) {
+    const size_t batch = std::min(offered - bytes, tls::RecordWriter::kBatchBytes);
+    (Send(writer_->Encrypt(source, batch), /*more_to_come=*/bytes + batch < offered) ? bytes : unreported_) +=
+        batch;
+  }
+  return {.bytes = bytes, .closed = bytes == 0 && inner_closed_};
 }
 
-// Takes the `total` bytes that follow the first `used`. Small buffers are joined, since each record costs as
-// much as a kilobyte or so does.
-void TlsStream::Encrypt(std::span<const iovec> from, size_t used, size_t total) {
-  ERR_clear_error();
-  if (records_under_key_ >= records_per_key_) {
-    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return FailSession(SSL_ERROR_SSL);
-    records_under_key_ = 0;
-  }
-  unsent_.reserve(unsent_.size() + total + total / 512 + 64);
-  std::array<char, kRecordBytes> record;
-  const auto next = [&](size_t most) {
-    for (; used >= from.front().iov_len; from = from.subspan(1)) used -= from.front().iov_len;
-    const std::string_view some(static_cast<const char*>(from.front().iov_base) + used,
-                                std::min(most, from.front().iov_len - used));
-    used += some.size();
-    return some;
-  };
-  for (; unreported_ < total; ++records_under_key_) {
-    const size_t length = std::min(record.size(), total - unreported_);
-    std::string_view plain = next(length);
-    if (plain.size() < length) {
-      for (size_t filled = plain.copy(record.data(), length); filled < length;)
-        filled += next(length - filled).copy(&record[filled], length);
-      plain = {record.data(), length};
-    }
-    size_t written = 0;
-    if (SSL_write_ex(session_.get(), plain.data(), length, &written) != 1) return FailSession(SSL_ERROR_SSL);
-    unreported_ += length;
-  }
+// These two are true if nothing is left unsent. Send is for when nothing was.
+bool TlsStream::Send(tls::ConstBytes records, bool more_to_come) {
+  const tls::ConstBytes rest = records.subspan(Offer(records, more_to_come));
+  unsent_.assign(rest.begin(), rest.end());
+  return unsent_.empty();
+}
+
+bool TlsStream::Flush(bool more_to_come) {
+  if (unsent_.empty()) return true;
+  unsent_.erase(unsent_.begin(), unsent_.begin() + static_cast<ptrdiff_t>(Offer(unsent_, more_to_come)));
+  if (unsent_.empty()) unsent_.shrink_to_fit();  // Most of a process's connections are idle at any moment.
+  return unsent_.empty();
+}
+
+size_t TlsStream::Offer(tls::ConstBytes records, bool more_to_come) {
+  const iovec buffer{const_cast<uint8_t*>(records.data()), records.size()};
+  const Moved moved = more_to_come ? inner().WriteWithMoreToCome({&buffer, 1}) : inner().Write({&buffer, 1});
+  inner_closed_ |= moved.closed;
+  if (moved.closed && !writer_) Fail();  // Later on, what has arrived can still be read.
+  return moved.bytes;
 }
 
 }  // namespace rangewell::io

@@ -1,4 +1,6 @@
-// TLS 1.3 over another stream. OpenSSL does the handshake and makes the records, and never sees a socket.
+// TLS 1.3 over another stream. OpenSSL does the handshake, and never sees a socket. The records that follow
+// are made here, with its cipher, since it would copy every byte once more at each end. See
+// journal/tls-records.md.
 #pragma once
 
 #include <openssl/bio.h>
@@ -6,8 +8,11 @@
 #include <optional>
 
 #include "io/opening_stream.h"
+#include "io/tls/handshake_secrets.h"
 #include "io/tls/handshake_turn.h"
 #include "io/tls/hello_limit.h"
+#include "io/tls/record_reader.h"
+#include "io/tls/record_writer.h"
 #include "io/tls/tls_context.h"
 
 namespace rangewell::io {
@@ -29,37 +34,40 @@ class TlsStream final : public OpeningStream {
   // The inner stream's counts too, since descriptors travel outside the encryption.
   std::string binding() const override { return binding_ + inner().binding(); }
   Duration held_up() const override { return turn_.waited(); }
-  bool resumed() const;
+  bool resumed() const { return resumed_; }
 
  private:
   Need Shake() override;
-  bool HoldsInput() const override;
+  bool HoldsInput() const override { return reader_ && reader_->holds_input(); }
 
   static BIO_METHOD* Transport();
   size_t GiveToOpenSsl(char* room, size_t length);
-  size_t Decrypt(std::span<const iovec> into);
-  void Encrypt(std::span<const iovec> from, size_t used, size_t total);
-  bool Flush(bool more_to_come = false);
-  void KeepSession();
   Need FailHandshake();
-  void FailSession(int error);
+  void BeginRecords();
+  void KeepSession(tls::ConstBytes ticket);
+  void EndSession();
+  bool Send(tls::ConstBytes records, bool more_to_come = false);
+  bool Flush(bool more_to_come = false);
+  size_t Offer(tls::ConstBytes records, bool more_to_come);
 
-  const std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  tls::HandshakeSecrets secrets_;
+  // Until the handshake is over, or at a dialer that awaits a ticket, until the first record.
+  std::unique_ptr<SSL, void (*)(SSL*)> session_;
   const uint64_t records_per_key_;
   HandshakeTurn turn_;
   std::optional<HelloLimit> hello_limit_;  // At a server.
   std::string first_bytes_;                // From the peer.
-  bool handshake_done_ = false;
   bool inner_closed_ = false;
+  bool resumed_ = false;
   std::string binding_;
   std::string address_;
-  std::shared_ptr<SessionCache> sessions_;  // While a dialer awaits its ticket.
+  std::shared_ptr<SessionCache> sessions_;  // At a dialer.
+  tls::ConstBytes ticket_;                  // While OpenSSL reads it.
 
-  std::string_view input_;  // Records that OpenSSL has not asked for yet.
-  std::string received_;    // Holds them between calls.
-  std::string unsent_;      // Records that the inner stream has not taken yet.
-  size_t unreported_ = 0;   // How many of the user's bytes the latest records stand for.
-  uint64_t records_under_key_ = 0;
+  std::optional<tls::RecordReader> reader_;  // These two begin when the handshake is over.
+  std::optional<tls::RecordWriter> writer_;
+  std::vector<uint8_t> unsent_;  // Records that the inner stream has not taken yet.
+  size_t unreported_ = 0;        // How many of the user's bytes the latest records stand for.
 };
 
 }  // namespace rangewell::io

@@ -27,9 +27,12 @@ std::string RandomBytes(size_t size, unsigned seed) {
   return bytes;
 }
 
-// A server made of OpenSSL alone, which blocks, and a TlsStream that connects to it.
-class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
+// A client or a server made of OpenSSL alone, which blocks, and a TlsStream that connects to it.
+class TlsAgainstOpenSsl : public testing::TestWithParam<std::tuple<const char*, bool>> {
  protected:
+  static const char* Suite() { return std::get<0>(GetParam()); }
+  static bool PeerServes() { return std::get<1>(GetParam()); }
+
   void SetUp() override {
     std::signal(SIGPIPE, SIG_IGN);
     std::string folder = testing::TempDir() + "/tls-XXXXXX";
@@ -50,18 +53,26 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
     Loop& loop = *threads_.loops()[0];
     loop.Post([this, &loop] {
       const std::string address = Endpoint::LocalOf(listener_.number())->ToString();
-      stream_ =
-          std::make_unique<TlsStream>(loop, loop.Connect(address), *context_, "server:1", records_per_key_);
+      const auto dialed = PeerServes() ? std::optional<std::string>("server:1") : std::nullopt;
+      stream_ = std::make_unique<TlsStream>(loop, loop.Connect(address), *context_, dialed, records_per_key_);
       Send();
     });
     socket_ = Descriptor(accept(listener_.number(), nullptr, nullptr));
     peer_.reset(SSL_new(context_->native()));
     SSL_set_fd(peer_.get(), socket_.number());
-    SSL_set_ciphersuites(peer_.get(), GetParam());
+    SSL_set_ciphersuites(peer_.get(), Suite());
     SSL_set_mode(peer_.get(), SSL_MODE_AUTO_RETRY);
     SSL_set_num_tickets(peer_.get(), 2);
-    EXPECT_EQ(SSL_accept(peer_.get()), 1);
-    EXPECT_STREQ(SSL_get_cipher(peer_.get()), GetParam());
+    SSL_set_tlsext_max_fragment_length(peer_.get(), max_fragment_);
+    SSL_set_msg_callback_arg(peer_.get(), &key_updates_);
+    SSL_set_msg_callback(peer_.get(),
+                         [](int sent, int, int type, const void* message, size_t, SSL*, void* count) {
+                           if (sent == 0 && type == SSL3_RT_HANDSHAKE &&
+                               *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE)
+                             ++*static_cast<int*>(count);
+                         });
+    EXPECT_EQ(PeerServes() ? SSL_accept(peer_.get()) : SSL_connect(peer_.get()), 1);
+    EXPECT_STREQ(SSL_get_cipher(peer_.get()), Suite());
     return ended_.get_future();
   }
 
@@ -99,6 +110,14 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
   std::optional<size_t> promised_;
   uint64_t records_per_key_ = TlsStream::kRecordsPerKey;
   std::atomic<bool> asked_for_the_rest_ = false;
+  uint8_t max_fragment_ = TLSEXT_max_fragment_length_DISABLED;  // What the peer asks for, as a client.
+  int key_updates_ = 0;                                         // That the peer has read.
+
+  void OnLoop(const std::function<void(std::unique_ptr<Stream>&)>& step) {
+    std::promise<void> done;
+    threads_.loops()[0]->Post([&] { step(stream_), done.set_value(); });
+    done.get_future().get();
+  }
 
  private:
   void Send() {
@@ -208,15 +227,8 @@ TEST_P(TlsAgainstOpenSsl, ChangesItsKeysByItself) {
   records_per_key_ = 8;
   const std::string up = RandomBytes(100 * 16'384, 6);
   auto received = Connect(up);
-  int updates = 0;
-  SSL_set_msg_callback_arg(peer_.get(), &updates);
-  SSL_set_msg_callback(peer_.get(), [](int sent, int, int type, const void* message, size_t, SSL*,
-                                       void* count) {
-    if (sent == 0 && type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE)
-      ++*static_cast<int*>(count);
-  });
   EXPECT_TRUE(PeerReads(up.size()) == up);
-  EXPECT_GE(updates, 100 / 12);  // It looks at the count once for each batch of four records.
+  EXPECT_EQ(key_updates_, 100 / 8);
   SSL_shutdown(peer_.get());
   received.get();
 }
@@ -231,10 +243,53 @@ TEST_P(TlsAgainstOpenSsl, AnswersAForgedRecordWithAnAlert) {
   EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
 }
 
+TEST_P(TlsAgainstOpenSsl, AnswersRequestsForANewKeyOnceBeforeItsNextBytes) {
+  promised_ = 3;
+  auto received = Connect("x");
+  PeerReads(1);
+  for (const char* each : {"a", "b", "c"}) {
+    ASSERT_EQ(SSL_key_update(peer_.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+    PeerWrites(each);
+  }
+  EXPECT_EQ(received.get(), "abc");
+  for (std::string byte : {"y", "z"}) {
+    const iovec from{byte.data(), 1};
+    OnLoop([&](std::unique_ptr<Stream>& stream) { EXPECT_EQ(stream->Write({&from, 1}).bytes, 1U); });
+    EXPECT_EQ(PeerReads(1), byte);
+    EXPECT_EQ(key_updates_, 1);
+  }
+}
+
+TEST_P(TlsAgainstOpenSsl, KeepsToTheShortRecordsThatAClientAsksFor) {
+  max_fragment_ = TLSEXT_max_fragment_length_512;
+  const std::string up = RandomBytes(300'000, 7);
+  auto received = Connect(up);
+  EXPECT_TRUE(PeerReads(up.size()) == up);
+  PeerWrites(up);
+  SSL_shutdown(peer_.get());
+  EXPECT_TRUE(received.get() == up);
+}
+
+TEST_P(TlsAgainstOpenSsl, SaysGoodbye) {
+  promised_ = 1;
+  auto received = Connect("x");
+  PeerReads(1);
+  PeerWrites("y");
+  received.get();  // A socket with unread tickets would be reset.
+  OnLoop([](std::unique_ptr<Stream>& stream) { stream.reset(); });
+  EXPECT_EQ(PeerReads(1), "");
+  EXPECT_NE(SSL_get_shutdown(peer_.get()) & SSL_RECEIVED_SHUTDOWN, 0);
+  EXPECT_EQ(SSL_get_error(peer_.get(), 0), SSL_ERROR_ZERO_RETURN);
+}
+
 INSTANTIATE_TEST_SUITE_P(Suites, TlsAgainstOpenSsl,
-                         testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
-                                         "TLS_CHACHA20_POLY1305_SHA256"),
-                         [](const auto& suite) { return suite.param; });
+                         testing::Combine(testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
+                                                          "TLS_CHACHA20_POLY1305_SHA256"),
+                                          testing::Bool()),
+                         [](const auto& each) {
+                           return std::get<0>(each.param) +
+                                  std::string(std::get<1>(each.param) ? "_server" : "_client");
+                         });
 
 }  // namespace
 }  // namespace rangewell::io
