@@ -5,6 +5,8 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <array>
+
 #include "base/check.h"
 #include "io/tls/handshake_secrets.h"
 #include "io/tls/session_cache.h"
@@ -30,6 +32,28 @@ SSL_TICKET_RETURN UseWithoutRenewing(SSL*, SSL_SESSION*, const unsigned char*, s
                                      SSL_TICKET_STATUS status, void*) {
   const bool good = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
   return good ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE_RENEW;
+}
+
+// Servers with the same certificate and key take each other's tickets, and so does one that has restarted.
+// To open one proves what a signature would: that it has this certificate's key.
+bool DeriveTicketKeys(SSL_CTX* context) {
+  constexpr std::string_view kLabel = "Rangewell session tickets";
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new(BIO_s_secmem()), BIO_free);
+  if (input == nullptr || BIO_write(input.get(), kLabel.data(), kLabel.size()) <= 0 ||
+      i2d_X509_bio(input.get(), SSL_CTX_get0_certificate(context)) != 1 ||
+      i2d_PrivateKey_bio(input.get(), SSL_CTX_get0_privatekey(context)) != 1) {
+    return false;
+  }
+  char* bytes = nullptr;
+  const long length = BIO_get_mem_data(input.get(), &bytes);
+  std::array<unsigned char, 80> keys{};  // A public name, and a key each for the MAC and the cipher.
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const bool set = hash != nullptr && EVP_DigestInit_ex(hash.get(), EVP_shake256(), nullptr) == 1 &&
+                   EVP_DigestUpdate(hash.get(), bytes, length) == 1 &&
+                   EVP_DigestFinalXOF(hash.get(), keys.data(), keys.size()) == 1 &&
+                   SSL_CTX_set_tlsext_ticket_keys(context, keys.data(), keys.size()) == 1;
+  OPENSSL_cleanse(keys.data(), keys.size());
+  return set;
 }
 
 }  // namespace
@@ -78,6 +102,7 @@ Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
       SSL_CTX_check_private_key(context) != 1) {
     return Unusable("key", files.key);
   }
+  if (!DeriveTicketKeys(context)) ERR_clear_error();  // It keeps OpenSSL's random ones.
   return loaded;
 }
 

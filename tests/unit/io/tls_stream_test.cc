@@ -147,7 +147,7 @@ class TlsSessions : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_NE(mkdtemp(folder_.data()), nullptr);
-    files_ = *launch::WriteCertificates(folder_, {"server"});
+    files_ = *launch::WriteCertificates(folder_, {"server", "twin", "10.0.0.1"});
     dialer_ = Load();
     server_ = Load();
   }
@@ -183,19 +183,34 @@ class TlsSessions : public testing::Test {
   std::set<std::string> bindings_;
 };
 
-TEST_F(TlsSessions, AreResumedAgainAndAgainButOnlyAtTheirOwnAddress) {
+TEST_F(TlsSessions, AreResumedAgainAndAgainButOnlyAtHostsThatTheirCertificateNames) {
   EXPECT_EQ(Dial("server:1"), "new");
   for (int i = 0; i < 20; ++i) EXPECT_EQ(Dial("server:1"), "resumed");
-  EXPECT_EQ(Dial("server:2"), "new");
-  EXPECT_EQ(Dial("other:1"), "denied");
+  for (const char* named : {"server:2", "twin:1", "10.0.0.1:1"}) {
+    server_ = Load();  // Another process, or a later one.
+    EXPECT_EQ(Dial(named), "resumed");
+  }
+  for (const char* unnamed : {"other:1", "10.0.0.2:1", "a.twin:1", ":1"}) EXPECT_EQ(Dial(unnamed), "denied");
 }
 
-TEST_F(TlsSessions, EndWhenEitherEndLoadsItsCertificatesAgain) {
-  for (TlsContext::Ptr* end : {&server_, &server_, &dialer_}) {
-    *end = Load();
-    EXPECT_EQ(Dial("server:1"), "new");
-    EXPECT_EQ(Dial("server:1"), "resumed");
-  }
+TEST_F(TlsSessions, EndWhenTheDialerLoadsItsAuthoritiesAgain) {
+  EXPECT_EQ(Dial("server:1"), "new");
+  dialer_ = Load();
+  EXPECT_EQ(Dial("server:1"), "new");
+  EXPECT_EQ(Dial("server:1"), "resumed");
+}
+
+TEST_F(TlsSessions, EndWhenTheServerHasAnotherCertificateForTheSameKey) {
+  EXPECT_EQ(Dial("server:1"), "new");
+  X509* certificate = X509_dup(SSL_CTX_get0_certificate(server_->native()));
+  X509_gmtime_adj(X509_getm_notAfter(certificate), 1000);
+  X509_sign(certificate, SSL_CTX_get0_privatekey(server_->native()), EVP_sha256());
+  BIO* file = BIO_new_file(files_.certificate.c_str(), "w");
+  PEM_write_bio_X509(file, certificate);
+  BIO_free(file);
+  X509_free(certificate);
+  server_ = Load();
+  EXPECT_EQ(Dial("server:1"), "denied");  // It was looked at, and the authority did not sign it.
 }
 
 TEST_F(TlsSessions, LetNoImpostorIn) {
@@ -203,6 +218,7 @@ TEST_F(TlsSessions, LetNoImpostorIn) {
   std::filesystem::create_directory(folder_ + "/impostor");
   server_ = *TlsContext::Load(*launch::WriteCertificates(folder_ + "/impostor", {"server"}));
   EXPECT_EQ(Dial("server:1"), "denied");
+  EXPECT_EQ(Dial("twin:1"), "denied");
 }
 
 TEST_F(TlsSessions, AreNotResumedOnceACertificateHasExpired) {
@@ -213,6 +229,7 @@ TEST_F(TlsSessions, AreNotResumedOnceACertificateHasExpired) {
   sk_X509_pop_free(authorities, X509_free);
   EXPECT_EQ(Dial("server:1"), "new");
   EXPECT_EQ(Dial("server:1"), "new");
+  EXPECT_EQ(Dial("twin:1"), "new");
 }
 
 }  // namespace
