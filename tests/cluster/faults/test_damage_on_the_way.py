@@ -10,7 +10,8 @@ from cluster.raw_peer import (
     frame,
     greeting,
 )
-from local_pool import PATIENCE, TRANSIENT, contents, eventually
+from cluster.secured import replace
+from local_pool import PATIENCE, TRANSIENT, contents, eventually, run_program
 
 GET_MAP, UNKNOWN = 15, 2000
 
@@ -111,13 +112,21 @@ def test_damage_to_a_clients_opening_is_not_a_denial(start_pool, kind, start, in
                 assert flip.done
 
 
-def test_a_damaged_tls_handshake_is_not_a_denial(start_pool):
+@pytest.mark.parametrize("resumed", [False, True])
+def test_a_damaged_tls_handshake_is_not_a_denial(start_pool, tmp_path, resumed):
     cluster = start_pool(nodes=1, replicas=1, metas=1, tls=True)
+    if not resumed:  # With the meta server's certificate, the node would take that one's ticket.
+        assert run_program("certs", tmp_path / "own", "127.0.0.1").returncode == 0
+        authorities = cluster.directory / "ca.pem"
+        replace(authorities, authorities.read_text(), (tmp_path / "own/ca.pem").read_text())
+        argv = cluster.processes["node:0"]["argv"]
+        for flag, file in ("--tls-cert", "own/cert.pem"), ("--tls-key", "own/key.pem"):
+            argv[argv.index(flag) + 1] = str(tmp_path / file)
     with put_behind_proxy(cluster, "node:0") as proxy:
         with cluster.connect() as pool:
             pool.put("k", b"the bytes", timeout=PATIENCE)
-        # The record's type and version, the server's nonce, and its certificate.
-        for index in (0, 1, 20, 400):
+        # The record's type and version, the server's nonce, and its certificate or else its Finished.
+        for index in (0, 1, 20, 200 if resumed else 400):
             with cluster.connect() as pool:
                 proxy.down = flip = FlipOnce(b"\x16\x03\x03", index)
                 assert pool.read("k", timeout=PATIENCE) == b"the bytes"
