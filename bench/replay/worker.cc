@@ -183,8 +183,9 @@ void Worker::Issue(Call* call) {
       const std::vector<ObjectRead> objects = ObjectReads(*call);
       if (ReadTimes* times = shared_.times(call->id); times != nullptr && !op.set_up())
         TraceNextRead(*times, control_.zero + op.t);
-      return client.ReadAsync(objects, {.timeout = timeout},
-                              [this, call](const Status& status) { Returned(call, status); });
+      const auto returned = [this, call](const Status& status) { Returned(call, status); };
+      const Status refusal = client.TryReadAsync(objects, {.timeout = timeout}, returned);
+      if (!refusal.ok()) returned(refusal);
   }
 }
 

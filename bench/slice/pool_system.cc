@@ -17,9 +17,10 @@ class PoolClient final : public SliceClient {
   }
 
   void Read(uint32_t object, Buffer into, double seconds_left, Done done) override {
-    client_->ReadAsync({{std::to_string(object), {plan_.objects[object].prefixes()}, {into}}},
-                       {.timeout = duration_cast<Duration>(std::chrono::duration<double>(seconds_left))},
-                       std::move(done));
+    const Status refusal = client_->TryReadAsync(
+        {{std::to_string(object), {plan_.objects[object].prefixes()}, {into}}},
+        {.timeout = duration_cast<Duration>(std::chrono::duration<double>(seconds_left))}, done);
+    if (!refusal.ok()) done(refusal);
   }
 
   Counters counters() const override { return client_->counters(); }
