@@ -29,6 +29,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [reads-first.md](reads-first.md) | In an overload puts are refused more than reads, but keep a share |
 | [where-the-peak-goes.md](where-the-peak-goes.md) | What each cost adds to the p99 at peak, and after a rack's loss |
 | [admission.md](admission.md) | Refusing by measured waits: tried, and not yet kept |
+| [one-admission.md](one-admission.md) | Admission counts every unserved read, and keeps apart the reads that need a lookup |
+| [budgets.md](budgets.md) | Hedges are earned by successes, and redials, canvasses and address checks are paced |
 | [deadlines.md](deadlines.md) | A call that ends without its I/O thread: tried, and not yet kept |
 | [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |
 

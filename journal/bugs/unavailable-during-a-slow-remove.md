@@ -22,7 +22,7 @@ So an object that exists paid for one that was about to be a miss.
 | Real processes, timeouts of 1 s | 0 of 8 | 4 of 8 | 0 of 8 |
 | The simulator, 0.1 s, while the remove waits | 0 seeds of 100 | 37 of 100 | 0 of 100 |
 
-**Untried.** A read could stop counting as soon as its owner has put it off, as a put does.
+**Since then** a read [stops counting](../one-admission.md) as soon as its owner has put it off, as a put does. The attempt has not been repeated with that.
 
 **The guard.** `ACachedReadIsNotBusyBesideManyOfAKeyThatIsBeingRemoved` fails on 3 of its 8 seeds with the patch.
 
@@ -32,4 +32,4 @@ The guard at first went on reading after the remove. With the attempt undone, on
 There was none in 1,200 with [the withdrawal of waiting reads](waiting-reads-make-others-busy.md) turned off, which is too few to tell the two apart.
 
 Reads that have waited for less than half their timeout count as load. The first of them to end raise the typical wait while the rest are still in the queue.
-`ButItCanStillBeBusyInTheInstantInWhichThoseEnd` aims at that instant, and shows it on all 8 seeds, with or without that withdrawal. So it came with neither fix. It is open, and the guard now stops reading when the holder resumes.
+A story aimed at that instant showed it on all 8 seeds, with or without that withdrawal. So it came with neither fix. [The new admission](../one-admission.md) ended it, and the story is now `NorIsItBusyInTheInstantInWhichThoseEnd`.

@@ -6,6 +6,8 @@
 
 **The cause.** `Admission` counts every read in flight. A crowd's reads of a missing key waited for the takeover and timed out, which looks like a queue that hardly moves.
 
-**Open.** A fix, which is the patch beside this file, was undone: with it, `test_a_refused_read_waits_for_no_other_thread_or_task` timed out under both sanitizers. Reads that wait for a lookup should not count against one that has its placement.
+**A first fix** was undone: it took every read that waited for a lookup out of the count, so nothing was refused beside a paused meta server, and `test_a_refused_read_waits_for_no_other_thread_or_task` timed out.
 
-**The test.** `ACachedReadIsStillBusyBesideManyThatWaitForADeadOwner` shows it.
+**The fix.** Reads with a cached placement have [a queue of their own](../one-admission.md), and a read leaves the other queue once a meta server has told it to wait.
+
+**The tests.** `ACachedReadIsNotBusyBesideManyThatWaitForADeadOwner` and `NorIsAReadThatAnotherServerLooksUp`.

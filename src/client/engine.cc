@@ -195,8 +195,10 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
   uint64_t bytes = 0;
   for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
   IoThread& io_thread = context_->IdlestIoThread();
+  // Of a chain of objects, the last is the likeliest to be new.
+  const bool placed = plans->empty() || context_->resolver.cache().Peek(plans->back().key) != nullptr;
   const auto ticket =
-      io_thread.full() ? std::nullopt : context_->admission.Admit(bytes, options.timeout, began);
+      io_thread.full() ? std::nullopt : context_->admission.Admit(bytes, options.timeout, began, placed);
   if (!ticket) {
     Status refusal = Overloaded("reads");
     CountRead(context_->tallies, refusal);

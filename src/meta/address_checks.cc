@@ -1,13 +1,14 @@
 #include "meta/address_checks.h"
 
+#include "base/ids.h"
 #include "wire/dial.h"
 
 namespace rangewell::meta {
 namespace {
 
-// Each check is a new connection, so a large pool's nodes are asked more rarely.
+// Each check is a new connection, so a server makes about ten a second at most, however large the pool.
 constexpr Duration kMinTimeBetweenChecks = 2s;
-constexpr Duration kTimePerNode = 20ms;
+constexpr Duration kTimePerNode = 100ms;
 
 }  // namespace
 
@@ -21,7 +22,10 @@ void AddressChecks::Check(NodeInfo& node) {
     });
     return;
   }
-  const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * static_cast<int>(roster_.count_up()));
+  // Nodes that started together, or returned together, should not be asked together ever after.
+  const auto turn =
+      static_cast<int>(roster_.count_up() / 2 + StableHash(node.address()) % (roster_.count_up() + 1));
+  const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * turn);
   if (!node.answering() || loop_.Now() >= node.checked + pause) Ask(node);
 }
 

@@ -39,6 +39,7 @@ void LookupBatcher::Flush() {
                        done = std::move(batch.done)](wire::Message* answer) {
         bool whole =
             answer != nullptr && answer->placements().placements_size() == static_cast<int>(done.size());
+        if (whole && loop_.Now() - sent < HedgeDelay()) hedges_.Earn();
         if (whole) usual_wait_ += (std::min(loop_.Now() - sent, kLongestHedge) - usual_wait_) / 16;
         for (size_t i = 0; i < done.size(); ++i) {
           if (whole) {
@@ -56,6 +57,16 @@ void LookupBatcher::Flush() {
 
 Duration LookupBatcher::HedgeDelay() const {
   return std::clamp(3 * usual_wait_, kShortestHedge, kLongestHedge);
+}
+
+// One payment covers all the lookups that meet the same silence, so a server's fault costs a single hedge.
+Time LookupBatcher::PayForHedge(const wire::Caller& owner, Time asked) {
+  const Time free_from = std::min(asked, owner.silent_since()) + kLongestHedge;
+  if (loop_.Now() >= free_from) return loop_.Now();
+  Time& paid = paid_silences_.try_emplace(&owner, kLongAgo).first->second;
+  if (paid != owner.silent_since() && !hedges_.Spend()) return free_from;
+  paid = owner.silent_since();
+  return loop_.Now();
 }
 
 }  // namespace rangewell::client

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/hedge_budget.h"
 #include "client/lookup/router.h"
 #include "client/runtime/tallies.h"
 
@@ -26,6 +27,9 @@ class LookupBatcher {
   // How long to wait for an owner before asking its standby too. It follows how long answers have been
   // taking, so that a storm of lookups is not doubled.
   Duration HedgeDelay() const;
+  // For a lookup that has waited that long since it was `asked`. Gives the time when it may be hedged, which
+  // is now if that can be paid for.
+  Time PayForHedge(const wire::Caller& owner, Time asked);
 
  private:
   struct Batch {
@@ -41,6 +45,8 @@ class LookupBatcher {
   std::map<std::string, std::vector<Batch>> batches_;  // By server.
   uint64_t flushes_ = 0;
   Duration usual_wait_{};
+  HedgeBudget hedges_;
+  std::map<const wire::Caller*, Time> paid_silences_;  // When each began.
   std::unique_ptr<io::Timer> timer_;
 };
 

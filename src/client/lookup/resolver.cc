@@ -20,6 +20,10 @@ bool IsSilent(const wire::Caller* server, Time now) {
   return server == nullptr || server->silent_since() <= now - kAskAroundEvery / 2;
 }
 
+void TellPutOff(const Resolver::Request& request) {
+  if (request.put_off) request.reply_on->Post(request.put_off);
+}
+
 // The former standby may have an index, but any server can ask the nodes.
 wire::Caller* ThirdServer(Router& router, const Router::Route& route, io::Loop& loop) {
   if (route.former_standby == nullptr || !IsSilent(route.former_standby, loop.Now()))
@@ -89,6 +93,7 @@ void Resolver::Join(Request request) {
   auto [entry, added] = SearchesFor(request.fail_fast).try_emplace(request.key);
   Search& search = entry->second;
   search.fail_fast = request.fail_fast;
+  if (search.put_off) TellPutOff(request);
   search.waiters.push_back({std::move(request), batcher_.flushes() != search.flushes_before});
   if (added) StartRound(*entry);
 }
@@ -130,6 +135,9 @@ void Resolver::Hedge(Entry& entry, bool alone) {
     const Router::Route route = router_.RouteFor(entry.first);
     if (route.owner != search.owner || route.standby != nullptr) return StartRound(entry);
     router_.AskOutsiders();
+  } else if (search.standby != nullptr && !search.fail_fast) {
+    const Time allowed = batcher_.PayForHedge(*search.owner, search.asked);
+    if (allowed > loop_.Now()) return search.timer->Set(allowed, [this, &entry] { Hedge(entry, false); });
   }
   AskStandby(entry);
   if (!search.fail_fast && !alone)
@@ -205,11 +213,12 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
     default:
       break;
   }
+  if (server.last_error().empty()) NotePutOff(search);
   search.no_ledger |= answer.answer() == wire::NO_LEDGER;
   // The standby is asked only once the owner is overdue, and all that an owner could add is "miss".
   const bool probably_absent = search.fail_fast && answer.absent_from_mirror() && search.standby == nullptr;
-  // A standby that is new has no mirror yet, or an old one.
-  if (&server != search.owner && !server.timed_out() && !probably_absent)
+  // A standby that is new has no mirror yet. One whose mirror is old asks the nodes, as a third server would.
+  if (&server != search.owner && !server.timed_out() && !answer.absent_from_mirror())
     search.standby = std::exchange(search.former_standby, nullptr);
   AskStandby(entry);
   if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.
@@ -226,6 +235,11 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
     Settle(entry,
            Status(Code::kUnavailable, "the pool's ledger has lost its quorum or is too slow to reach"));
   });
+}
+
+void Resolver::NotePutOff(Search& search) {
+  if (std::exchange(search.put_off, true)) return;
+  for (const Waiter& waiter : search.waiters) TellPutOff(waiter.request);
 }
 
 // Silence here would show no more than it does at the owner. A refusal comes from the holder's own host.
@@ -347,6 +361,7 @@ void Resolver::Spread(PlacementPtr known, wire::Spread spread, io::Loop& reply_o
 
 void Resolver::Unavailable(Entry& entry, const std::string& reason, bool unnoticed) {
   Search& search = entry.second;
+  NotePutOff(search);
   search.unavailable_since = std::min(search.unavailable_since, loop_.Now());
   if (loop_.Now() - search.unavailable_since < kWaitOutUnavailableFor ||
       (unnoticed && !search.fail_fast && AwaitsLateNews(search.unavailable_since, loop_.Now(), kNever)))
@@ -385,6 +400,7 @@ void Resolver::Settle(Entry& entry, const Result<PlacementPtr>& result) {
   if (search.waiters.empty()) {
     Erase(entry);
   } else {
+    search.put_off = false;
     StartRound(entry);
   }
 }

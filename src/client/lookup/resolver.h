@@ -29,6 +29,8 @@ class Resolver {
     // The caller will ask no node, so the placement must be of a version that had not been removed when the
     // call began. It is `fresh` too.
     bool certain = false;
+    // Called on `reply_on` if a server answers that the request must wait: for a takeover, or a remove.
+    io::Callback put_off = nullptr;
   };
 
   Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies);
@@ -66,6 +68,7 @@ class Resolver {
     wire::Caller* standby = nullptr;  // Each of these two, until it is asked.
     wire::Caller* former_standby = nullptr;
     bool no_ledger = false;
+    bool put_off = false;
     Status owners_denial;
     Time unavailable_since = kNever;
     Backoff backoff;
@@ -83,6 +86,7 @@ class Resolver {
   void Hedge(Entry& entry, bool alone);
   void AskStandby(Entry& entry);
   void AskAround(Entry& entry);
+  static void NotePutOff(Search& search);
   void GiveUpIfAllSilent(Entry& entry);
   void Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer);
   PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,

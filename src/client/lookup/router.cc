@@ -22,6 +22,11 @@ constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kLongestWaitForAName = 2s;  // It may have other servers than the one that is silent.
 constexpr Duration kKeepInTouchEvery = 50s;    // A server closes a connection that is idle for 120 s.
 constexpr Duration kMinTimeBetweenFetches = 50ms;
+// For as long as other answers show that the map is the same.
+constexpr Duration kMaxTimeBetweenFetches = 500ms;
+// A server that refuses connections is left alone for a share of the time for which it has.
+constexpr int kSilencesPerRedialPause = 4;
+constexpr Duration kLongestRedialPause = 200ms;
 constexpr Duration kCheckSeedsEvery = 1s;
 constexpr size_t kMaxFormerMembers = 16;
 // A server that has been silent this long would have been replaced if it had failed, unless the ledger is
@@ -96,11 +101,30 @@ wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
   return *others[loop_.Random() % others.size()];
 }
 
+// Calls that a broken connection has failed at once would otherwise each open another.
+bool Router::MayDial(const wire::Caller& server) {
+  const bool broken = server.silent_since() != kNever && !server.last_error().empty() &&
+                      !server.timed_out() && !server.denied();
+  if (!broken) return true;
+  const Time now = loop_.Now();
+  Time& next = next_dial_.try_emplace(&server, kLongAgo).first->second;
+  if (now < next) return false;
+  next = now + std::min((now - server.silent_since()) / kSilencesPerRedialPause, kLongestRedialPause);
+  return true;
+}
+
+void Router::NoteSameMap(const wire::Caller& server) {
+  const Time now = loop_.Now();
+  if (std::exchange(has_same_map_, &server) != &server) two_had_same_map_ = one_had_same_map_;
+  one_had_same_map_ = now;
+}
+
 void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done) {
   call.set_for_pool(map_.pool_id());
   wire::Caller& server = WayTo(addressee, call);
   const bool evades_denial = &server != &addressee && addressee.denied() && call.has_lookup();
   const bool may_go_round = &server == &addressee && CanBeForwarded(call);
+  if (!MayDial(server)) return loop_.Post(lifetime_.Guard([done = std::move(done)] { done(nullptr); }));
   server.Call(call, timeout,
               [this, &server, may_go_round, evades_denial, done = std::move(done)](wire::Message* answer) {
                 // The fault may lie with this one server's certificate or secrets.
@@ -118,6 +142,8 @@ void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout
                                     !std::exchange(newer_map_exists_, true);
                   if (news || MayFetchMap()) FetchMap(server, kCallTimeout, [](bool) {});
                 }
+                if (answer != nullptr && answer->map_version() == wire::Fingerprint(map_))
+                  NoteSameMap(server);
                 done(unanswered ? nullptr : answer);
               });
 }
@@ -263,6 +289,11 @@ void Router::CheckForNewOwner(uint64_t key_hash, const wire::Caller* owner,
 }
 
 void Router::Refresh() {
+  // Every answer says which map its server has. But any one server may be cut off, and so behind.
+  const Time now = loop_.Now();
+  if (proven_ && now < two_had_same_map_ + 2 * kMinTimeBetweenFetches &&
+      now < last_fetch_ + kMaxTimeBetweenFetches)
+    return;
   if (!MayFetchMap()) return;
   std::vector<std::string> servers = KnownServers();
   if (!proven_) {

@@ -74,6 +74,8 @@ class Router {
  private:
   struct Commit;
 
+  bool MayDial(const wire::Caller& server);
+  void NoteSameMap(const wire::Caller& server);
   void Unheard(std::string reason, const Answered& done);
   std::vector<wire::Caller*> WaysRound(const wire::Caller& server);
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
@@ -108,6 +110,11 @@ class Router {
   Time adopted_at_ = kLongAgo;
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
+  // The server that last answered with this client's map, and when. And when another one last did.
+  const wire::Caller* has_same_map_ = nullptr;
+  Time one_had_same_map_ = kLongAgo;
+  Time two_had_same_map_ = kLongAgo;
+  std::map<const wire::Caller*, Time> next_dial_;
   std::unique_ptr<io::Timer> in_touch_timer_;
   std::map<const wire::Caller*, Time> next_probe_;  // Of whether they can be reached again.
   Time outsiders_asked_ = kLongAgo;
@@ -117,6 +124,7 @@ class Router {
   int unanswered_by_all_ = 0;
   std::vector<io::Callback> waiting_for_all_;
   std::vector<io::Callback> waiting_for_change_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::client

@@ -54,7 +54,8 @@ Resolver::Request ObjectReader::LookupRequest(bool fresh, bool certain) {
           &loop_,
           lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); }),
           options_.fail_fast,
-          certain_};
+          certain_,
+          lifetime_.Guard([this] { options_.on_stranded(); })};
 }
 
 void ObjectReader::LookUpAgainAfter(Duration pause) {

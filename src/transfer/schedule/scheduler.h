@@ -6,13 +6,15 @@
 //   or moves it off a slow node.
 // - A chunk needs credit. The foreground shares one window on the host's link. The background has a window
 //   for each peer, which shrinks when it meets a queue.
-// - A chunk that is overdue is aborted if the job has another source, and its rest is queued again.
+// - A chunk that is overdue is aborted if the job has another source, and its rest is queued again. But one
+//   that has nearly arrived is kept, and deliveries must have paid for the hedge.
 #pragma once
 
 #include <memory>
 #include <random>
 #include <vector>
 
+#include "base/hedge_budget.h"
 #include "transfer/schedule/job_state.h"
 #include "transfer/schedule/peer_table.h"
 #include "transfer/schedule/rate_estimator.h"
@@ -78,9 +80,11 @@ class Scheduler {
   void Learn(const Job& job, const InFlight& chunk, const Reply& reply, Time now);
   void NoteLateness(const Job& job, const InFlight& chunk, Duration lateness);
   Duration Timeout(const Job& job, const InFlight& chunk);
+  bool WaitsOn(const Job& job, const InFlight& chunk, const Progress& progress, Duration timeout, Time now);
   Decision RuleOnUpload(const Job& job, const InFlight& chunk, const Progress& progress, Time now);
 
   PeerTable peers_;
+  HedgeBudget hedges_;
   Path link_{RateEstimator(kFirstGuessOfLink)};
   Path host_{RateEstimator(kFirstGuessOfHost)};
   RateEstimator departures_{kFirstGuessOfLink};  // Of uploads.

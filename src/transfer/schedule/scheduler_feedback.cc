@@ -20,6 +20,8 @@ constexpr int kMinTimeoutsPerLateness = 2;
 constexpr Duration kMaxTimeout = 500ms;
 // The background expects to be held up, and would otherwise make suspects of healthy peers.
 constexpr int kLongerInBackground = 3;
+// A node that is overloaded is seldom silent for this long, so leaving it then needs no budget.
+constexpr Duration kFreeToLeaveAfter = 100ms;
 constexpr int kMaxDoublings = 8;
 constexpr int kAverageOver = 16;  // Chunks, or uploads.
 // A relay that is filling may be waiting for its own source. Asking it again shows whether it is alive.
@@ -65,6 +67,7 @@ void Scheduler::OnReply(Job& job, uint64_t permit, const Reply& reply, Time now)
   }
   if (reply.outcome == Reply::kDelivered) {
     job.aborts = 0;
+    hedges_.Earn();
     if (chunk.source.slow_drive && !chunk.awaited_drive) {
       for (Candidate& source : job.sources) source.slow_drive &= source.peer.get() != &peer;
     }
@@ -148,6 +151,22 @@ Decision Scheduler::RuleOnUpload(const Job& job, const InFlight& chunk, const Pr
   return {.abort = true};
 }
 
+// Giving up on an overdue chunk closes its connection, and wastes the work that has been done for it.
+bool Scheduler::WaitsOn(const Job& job, const InFlight& chunk, const Progress& progress, Duration timeout,
+                        Time now) {
+  const Duration silence = now - progress.last_byte;
+  const bool arriving = progress.bytes > 0 && silence < timeout;
+  const double left = static_cast<double>(chunk.chunk.bytes) - static_cast<double>(progress.bytes);
+  // At its pace so far, the rest needs less than another timeout.
+  if (arriving && Seconds(now - chunk.granted - progress.excused) * left <
+                      Seconds(timeout) * static_cast<double>(progress.bytes))
+    return true;
+  // A node's fault costs one hedge, however many chunks meet it.
+  const bool is_free = !arriving && (chunk.source.peer->breaker.suspect() ||
+                                     silence >= std::min(kFreeToLeaveAfter, job.spec.deadline - now));
+  return !is_free && !hedges_.Spend();
+}
+
 Decision Scheduler::OnTick(Job& job, uint64_t permit, const Progress& progress, Time now) {
   InFlight& chunk = *FindChunk(job, permit);
   if (job.spec.upload()) return RuleOnUpload(job, chunk, progress, now);
@@ -167,6 +186,8 @@ Decision Scheduler::OnTick(Job& job, uint64_t permit, const Progress& progress, 
     decision.abort =
         silence > timeout + std::min(kAskFillingRelayAfter * (1 << chunk.aborts_before), time_left / 4);
     if (decision.abort && job.spec.kind == JobKind::kRepair) NoteSlowDrive(job, peer);
+  } else if (WaitsOn(job, chunk, progress, timeout, now)) {
+    return {.check_at = now + std::min(timeout, kFreeToLeaveAfter) / 2};
   } else {
     peers_.NoteLate(peer, chunk.granted, now);
     const auto shunned = [&](const Candidate& source) { return source.peer->breaker.Open(now); };

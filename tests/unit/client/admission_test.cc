@@ -152,13 +152,77 @@ TEST(Admission, ALongQueueIsFineForPatientReadsAndForSmallOnes) {
   EXPECT_EQ(queue.refused, 0);
 }
 
-TEST(Admission, AQueueIsCutShortSoonerWhenThreadsWaitForProcessors) {
-  for (const Duration lag : {Duration(0s), Duration(5ms)}) {
+TEST(Admission, AQueueIsCutShortSoonerWhenReadsThatWereAdmittedGoUnserved) {
+  for (const bool served : {true, false}) {
     Queue queue;
-    queue.Offer(100, 400ms);
+    queue.Offer(120, 400ms);
     queue.Run(500, 1, 400ms);
-    for (int i = 0; i < 20; ++i) queue.admission.Started({queue.now - lag}, queue.now);
-    EXPECT_EQ(queue.admission.Admit(kMiB, 400ms, queue.now).has_value(), lag == 0s);
+    for (int i = 0; i < 20; ++i, queue.waiting.pop_front())
+      queue.admission.Finished(queue.waiting.front(), served, queue.now += 1ms);
+    EXPECT_EQ(queue.refused, 0);
+    EXPECT_EQ(queue.admission.Admit(kMiB, 400ms, queue.now).has_value(), served);
+  }
+}
+
+// Its reads have only a millisecond left when it makes them, and threads take five to wake.
+TEST(Admission, ACallerThatHasFallenBehindIsRefusedAtOnceAndItsPutsGiveWay) {
+  Admission admission;
+  Time now;
+  const auto read = [&](Duration lag) {
+    const auto ticket = admission.Admit(kKiB, 1ms, now);
+    now += 1ms;
+    if (!ticket) return 0;
+    admission.Started(*ticket, ticket->issued + lag);
+    admission.Finished(*ticket, /*served=*/lag < 1ms, now);
+    return 1;
+  };
+  int reads = 0, puts = 0;
+  for (int i = 0; i < 200; ++i) read(5ms);
+  for (int i = 0; i < 1600; ++i) reads += read(5ms), puts += admission.AdmitBatch(now) ? 1 : 0;
+  EXPECT_LT(reads, 160);
+  EXPECT_NEAR(puts, 100, 5);
+
+  for (int i = 0; i < 100; ++i) read(100us);
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(read(100us), 1);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(admission.AdmitBatch(now));
+}
+
+TEST(Admission, AnOverloadOfImpatientReadsMakesPutsGiveWayToo) {
+  Queue queue;
+  queue.Run(3000, 4, 40ms);
+  int puts = 0;
+  for (int i = 0; i < 1000; ++i) queue.Run(1, 4, 40ms), puts += queue.admission.AdmitBatch(queue.now) ? 1 : 0;
+  EXPECT_NEAR(puts, 150, 30);
+}
+
+TEST(Admission, LookupsThatAllTimeOutGetNoPlacedReadRefused) {
+  Queue queue;
+  std::deque<Admission::Ticket> lookups;
+  int refused_lookups = 0;
+  queue.Offer(5, 250ms);
+  for (int ms = 0; ms < 3000; ++ms) {
+    for (int i = 0; i < 2; ++i) {
+      const auto ticket = queue.admission.Admit(kMiB, 250ms, queue.now, /*placed=*/false);
+      ticket ? lookups.push_back(*ticket) : void(++refused_lookups);
+    }
+    queue.Run(1, 1, 250ms);
+    for (; !lookups.empty() && queue.now >= lookups.front().issued + 250ms; lookups.pop_front())
+      queue.admission.Finished(lookups.front(), /*served=*/false, queue.now);
+  }
+  EXPECT_GT(refused_lookups, 3000);
+  EXPECT_EQ(queue.refused, 0);
+}
+
+TEST(Admission, ReadsThatAStallReleasesTogetherGetNoOtherRefused) {
+  Queue queue;
+  queue.Run(500, 1, 200ms);
+  queue.Offer(100, 200ms);
+  queue.now += 90ms;
+  for (; !queue.waiting.empty(); queue.waiting.pop_front()) {
+    queue.admission.Finished(queue.waiting.front(), /*served=*/true, queue.now += 20us);
+    const auto other = queue.admission.Admit(kMiB, 200ms, queue.now);
+    ASSERT_TRUE(other) << queue.waiting.size();
+    queue.admission.Withdraw(*other, queue.now);
   }
 }
 

@@ -309,6 +309,55 @@ TEST_F(Recovery, APoolThatIsSlowAllOverIsNotAskedForEverythingTwice) {
   EXPECT_LT(aborts, 10);
 }
 
+TEST_F(Recovery, AChunkIsKeptIfItsRestIsArrivingButNotIfItCrawls) {
+  WarmUp(kTwo);
+  for (const uint64_t arrived : {24 * kKiB, 4 * kKiB}) {
+    Submit(std::to_string(arrived), 32 * kKiB, kTwo);
+    const Time due = in_flight.front().permit.check_at;
+    EXPECT_EQ(Tick(in_flight.begin(), {.bytes = arrived, .last_byte = due}).abort, arrived == 4 * kKiB);
+    EXPECT_EQ(scheduler.peers().Distrusted(8, now).empty(), arrived == 24 * kKiB);
+    Drain();
+  }
+}
+
+// One chunk in ten is 60 ms late, each at another node. That is too rare to lengthen the timeout enough.
+TEST_F(Recovery, ChunksAreGivenUpOnlyAsOftenAsDeliveriesPayFor) {
+  int aborts = 0;
+  for (int i = 0; i < 4000; ++i) {
+    const std::string node = std::to_string(i);
+    Submit(node, 20 * kKiB, {{node}, {.address = "spare", .rank = 1}});
+    const Time ends = now + (i % 10 == 0 ? 60ms : 0ms);
+    while (in_flight.front().permit.node == node && in_flight.front().permit.check_at < ends) {
+      if (Tick(in_flight.begin()).abort) ++aborts, End(in_flight.begin(), {});
+    }
+    Drain();
+  }
+  EXPECT_GT(aborts, 100);
+  EXPECT_LE(aborts, 4000 / 20 + 8);
+}
+
+TEST_F(Recovery, AllChunksLeaveASilentNodeForThePriceOfOne) {
+  WarmUp(kTwo);
+  for (int i = 0; i < 30; ++i) Submit(std::to_string(i), 1 * kKiB, {{"a"}, {.address = "b", .rank = 1}});
+  ASSERT_EQ(RequestsTo("a"), 30);
+  for (auto request = in_flight.begin(); request != in_flight.end(); ++request)
+    EXPECT_TRUE(Tick(request).abort);
+}
+
+TEST_F(Recovery, AChunkLeavesASilentNodeEvenWithNoHedgeToSpare) {
+  Duration waited{};
+  for (int i = 0; i < 20; ++i) {
+    const std::string node = std::to_string(i);
+    const Time began = now;
+    Submit(node, 20 * kKiB, {{node}, {.address = "spare", .rank = 1}});
+    while (!Tick(in_flight.begin()).abort) continue;
+    waited = now - began;
+    Cancel(node);
+  }
+  EXPECT_GE(waited, 100ms);
+  EXPECT_LT(waited, 120ms);
+}
+
 TEST_F(Recovery, OneChunkThatSatOutACutDoesNotLengthenTheNextTimeout) {
   WarmUp(kTwo);
   Submit("cut", 20 * kKiB, {{"c"}});

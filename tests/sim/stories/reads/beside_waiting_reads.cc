@@ -1,10 +1,9 @@
-// Reads that wait for a dead owner count as a queue, though they hold up no other read.
+// Reads beside others that wait for a fault to end.
 #include "stories/story.h"
 
 namespace rangewell::sim {
 
-// A known issue.
-TEST_P(Story, ACachedReadIsStillBusyBesideManyThatWaitForADeadOwner) {
+TEST_P(Story, ACachedReadIsNotBusyBesideManyThatWaitForADeadOwner) {
   Begin();
   Put("k");
   EXPECT_CODE(Read("k", 1), kOk);
@@ -13,7 +12,22 @@ TEST_P(Story, ACachedReadIsStillBusyBesideManyThatWaitForADeadOwner) {
     for (int i = 0; i < 60; ++i) sim->Read(1, {{"missing", {{0, 100'000}}}});
     sim->RunFor(wait);
   }
-  EXPECT_CODE(Read("k", 1), kBusy);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, NorIsAReadThatAnotherServerLooksUp) {
+  Begin();
+  Program& owner = Owner("missing");
+  std::vector<std::string> keys;
+  for (int i = 0; keys.size() < 30; ++i) {
+    if (&Owner(std::to_string(i)) != &owner) Put(keys.emplace_back(std::to_string(i)));
+  }
+  sim->Pause(owner);
+  for (const std::string& key : keys) {
+    for (int i = 0; i < 25; ++i, sim->RunFor(2ms)) sim->Read(1, {{"missing", {{0, 1000}}}}, 100ms);
+    EXPECT_CODE(sim->Await(sim->Read(1, {{key, {{0, 1000}}}}, 100ms)), kOk);
+  }
+  sim->Resume(owner);
 }
 
 }  // namespace rangewell::sim

@@ -49,8 +49,7 @@ TEST_P(Story, ACachedReadIsNotBusyBesideManyOfAKeyThatIsBeingRemoved) {
   for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
 }
 
-// A known issue. Reads that have waited for less than half their timeout count as load.
-TEST_P(Story, ButItCanStillBeBusyInTheInstantInWhichThoseEnd) {
+TEST_P(Story, NorIsItBusyInTheInstantInWhichThoseEnd) {
   Begin();
   Put("sound");
   int busy = 0;
@@ -69,7 +68,7 @@ TEST_P(Story, ButItCanStillBeBusyInTheInstantInWhichThoseEnd) {
     Until([&] { return std::ranges::count_if(reads, &Call::ended) >= 20; });
     busy += sim->Await(sim->Read(1, {{"sound", {{0, 1000}}}}, 200ms)).status.code() == Code::kBusy ? 1 : 0;
   }
-  EXPECT_GT(busy, 0);
+  EXPECT_EQ(busy, 0);
 }
 
 }  // namespace rangewell::sim

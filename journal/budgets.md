@@ -1,0 +1,3 @@
+# Budgets for recovery
+
+The figures are being measured.

@@ -1,0 +1,3 @@
+# One admission
+
+The figures are being measured.
