@@ -1,9 +1,19 @@
 #include "node/worker.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "node/serve/session.h"
 #include "node/serve/sharing_stream.h"
 
 namespace rangewell::node {
+namespace {
+
+// One that was used more lately may be about to be used again, or have a write that awaits its commit.
+constexpr Duration kGivesWayAfter = 1s;
+constexpr size_t kClosedAtOnce = 64;  // So that few handshakes pay for a search.
+
+}  // namespace
 
 Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
                wire::ConnectionBudgets budgets, Store& store, Sharing& sharing, Traffic& traffic,
@@ -13,8 +23,9 @@ Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerI
       sharing_(sharing),
       traffic_(traffic),
       egress_(egress),
-      acceptor_(loop, std::move(credentials), std::move(identity), std::move(budgets),
-                [&traffic] { ++traffic.turned_away; }),
+      acceptor_(
+          loop, std::move(credentials), std::move(identity), std::move(budgets),
+          [&traffic] { ++traffic.turned_away; }, std::bind_front(&Worker::CloseIdleFor, this)),
       expiry_timer_(loop.NewTimer()) {}
 
 Worker::~Worker() = default;
@@ -39,6 +50,31 @@ void Worker::Close(Session& session) { sessions_.erase(session.id()); }
 
 void Worker::ClosePreempted() {
   for (auto next = sessions_.begin(); next != sessions_.end();) (next++)->second->CloseIfPreempted();
+}
+
+// The longest idle go, of the tenant that has the most connections here. None go for one that has more.
+bool Worker::CloseIdleFor(uint64_t tenant) {
+  struct Held {
+    size_t count = 0;
+    std::vector<Session*> idle;
+  };
+  std::map<uint64_t, Held> tenants;
+  const Time unused = loop_.Now() - kGivesWayAfter;
+  for (const auto& [id, session] : sessions_) {
+    if (!session->peer().is_tenant()) continue;
+    Held& held = tenants[session->peer().tenant];
+    ++held.count;
+    if (session->idle_since() <= unused) held.idle.push_back(session.get());
+  }
+  Held* largest = &tenants[tenant];
+  for (auto& [other, held] : tenants) {
+    if (!held.idle.empty() && held.count >= largest->count) largest = &held;
+  }
+  std::vector<Session*>& idle = largest->idle;
+  std::ranges::stable_sort(idle, {}, &Session::idle_since);
+  idle.resize(std::min(idle.size(), kClosedAtOnce));
+  for (Session* session : idle) session->Reset();
+  return !idle.empty();
 }
 
 void Worker::WithdrawAt(Time deadline, const Version& version, std::weak_ptr<StoredObject> object) {

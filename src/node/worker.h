@@ -41,6 +41,7 @@ class Worker {
   wire::FairQueue& turns() { return turns_; }
 
  private:
+  bool CloseIdleFor(uint64_t tenant);
   void WithdrawExpired();
 
   io::Loop& loop_;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kComplainEvery = 1s;
 
+uint64_t TenantOf(const std::string& claims) { return std::hash<std::string>()(claims); }
+
 }  // namespace
 
 class Acceptor::CheckingStream final : public HandshakeStream {
@@ -110,6 +112,10 @@ class Acceptor::CheckingStream final : public HandshakeStream {
     challenge.set_address(acceptor_.identity_.address);
     challenge.set_listening_us(ToMicros(loop().Now() - acceptor_.identity_.listening_since));
     challenge.set_redirects(acceptor_.identity_.redirects);
+    // Only now can it be told why, but nothing gives way to a peer that has proved nothing.
+    challenge.set_crowded(
+        !expected->grant.Allows(access::Right::kServer) &&
+        !Budget::Reservation(acceptor_.budgets_.connections, TenantOf(theirs.claims())).Grow(1));
     Hello ours;
     ours.set_challenge(challenge.SerializeAsString());
     Proofs proofs = MakeProofs(expected->key, inner().binding(), theirs, ours);
@@ -121,13 +127,14 @@ class Acceptor::CheckingStream final : public HandshakeStream {
 
   Need Admit(access::Grant grant) {
     if (!grant.Allows(access::Right::kServer)) {
-      principal_.tenant = std::hash<std::string>()(claims_);
+      principal_.tenant = TenantOf(claims_);
       principal_.buffers = &acceptor_.budgets_.buffers;
       principal_.descriptors = &acceptor_.budgets_.connections;
       connection_ = principal_.Descriptors();
     }
-    if (!connection_.Grow(1)) {
-      TurnAway({Code::kBusy, "its token has its share of this server's connections already"});
+    while (!connection_.Grow(1)) {
+      if (acceptor_.make_room_ && acceptor_.make_room_(principal_.tenant)) continue;
+      TurnAway({Code::kBusy, kCrowded});
       return Need::kNothing;
     }
     principal_.grant = std::move(grant);

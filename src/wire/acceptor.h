@@ -1,6 +1,7 @@
 // The end of a connection that accepts it. handshake.h describes the exchange.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 
@@ -42,14 +43,18 @@ class Acceptor {
  public:
   static constexpr Duration kHandshakeTimeout = 5s;
 
+  // Closes some other connections for the sake of a tenant that has its share, or says that it cannot.
+  using MakeRoom = std::function<bool(uint64_t tenant)>;
+
   // `on_refusal` is called for each peer that is turned away.
   Acceptor(io::Loop& loop, access::CredentialsPtr credentials, ServerIdentity identity,
-           ConnectionBudgets budgets, io::Callback on_refusal)
+           ConnectionBudgets budgets, io::Callback on_refusal, MakeRoom make_room = nullptr)
       : loop_(loop),
         credentials_(std::move(credentials)),
         identity_(std::move(identity)),
         budgets_(std::move(budgets)),
-        on_refusal_(std::move(on_refusal)) {}
+        on_refusal_(std::move(on_refusal)),
+        make_room_(std::move(make_room)) {}
 
   struct Entrant {
     // Gives no byte until the peer has proved its token, and closes if that is later revoked.
@@ -68,6 +73,7 @@ class Acceptor {
   const ServerIdentity identity_;
   const ConnectionBudgets budgets_;
   const io::Callback on_refusal_;
+  const MakeRoom make_room_;
   std::list<CheckingStream*> strangers_;  // Oldest first.
   Time complained_ = kLongAgo;
 };

@@ -84,8 +84,12 @@ class ProvingStream final : public HandshakeStream {
   }
 
   io::Moved Read(std::span<const iovec> into) override {
-    return Open() ? inner().Read(into) : io::Moved{.closed = failed()};
+    const io::Moved moved = Open() ? inner().Read(into) : io::Moved{.closed = failed()};
+    if (moved.bytes > 0) may_be_turned_away_ = false;
+    return moved;
   }
+
+  std::string error() const override { return may_be_turned_away_ ? kCrowded : HandshakeStream::error(); }
 
  private:
   // Enough for one redirection, to a server that has only just started.
@@ -123,6 +127,7 @@ class ProvingStream final : public HandshakeStream {
     // A stranger could also accept the connection, give the port back, and wait for its owner to restart.
     const bool was_listening = server.listening_us() >= ToMicros(loop().Now() - dialed_at_);
     if (server.address() == address_ && was_listening) {
+      may_be_turned_away_ = server.crowded();
       Say(proofs.of_dialer);
       return Need::kNothing;
     }
@@ -146,6 +151,7 @@ class ProvingStream final : public HandshakeStream {
   Time dialed_at_;
   int dials_ = 0;
   bool heard_no_secret_ = false;
+  bool may_be_turned_away_ = false;
   Hello ours_;
 };
 

@@ -21,6 +21,11 @@ namespace rangewell::wire {
 
 inline constexpr uint16_t kProtocolVersion = 8;
 
+// Both ends give this as the reason when a server has no room for a connection.
+inline constexpr char kCrowded[] =
+    "the token has its share of the server's connections in use: give the clients fewer threads or several "
+    "tokens, or the server more --memory or a higher limit on open files";
+
 struct Proofs {
   std::string of_server;
   std::string of_dialer;

@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import select
 
 import pytest
 
@@ -148,13 +149,14 @@ def test_idle_connections_are_small_and_their_number_goes_by_the_nodes_memory(cl
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
     large = field(1, version_id(new_version())) + field(2, bytes([0, 1, 0, 1]) * 15_000) + field(3, 10**7)
     with Attacker(cluster, "read") as attacker:
-        before, admitted = peak_mib(cluster, "node:0"), 0
+        before, admitted, hung_up = peak_mib(cluster, "node:0"), 0, select.poll()
         with contextlib.suppress(ConnectionError, ValueError):
             while admitted < 3000:
                 peer = attacker.dial(attacker.nodes[0])
                 peer.send(frame(field(READ, large)))
                 assert peer.hear_read_header()[0] == MISS
                 admitted += 1
+                hung_up.register(peer.socket, select.POLLRDHUP)
         assert peak_mib(cluster, "node:0") - before < 64
-        assert 2000 < admitted < 3000
+        assert 2000 < admitted - len(hung_up.poll(0)) < 3000  # The first may have given way to the last.
         assert_victim_gets_room(cluster)

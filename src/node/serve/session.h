@@ -23,6 +23,8 @@ class Session {
 
   uint64_t id() const { return id_; }
   void CloseIfPreempted();
+  // kNever unless it is between requests.
+  Time idle_since() const { return timing_idleness_ && handler_ == nullptr ? idle_since_ : kNever; }
 
   // The rest is for handlers.
   Worker& worker() const { return worker_; }
