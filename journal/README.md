@@ -533,6 +533,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
 - [rollback-ends-a-hold.md](bugs/rollback-ends-a-hold.md): Going back to an older release ended a hold
 - [rollback-undid-revocations.md](bugs/rollback-undid-revocations.md): `helm rollback` undid a revocation
+- [idle-connections-locked-engines-out.md](bugs/idle-connections-locked-engines-out.md): idle connections filled a token's share of a node
+- [four-small-outages.md](bugs/four-small-outages.md): vanished writers, reused addresses, the guard in a container, and congestion control
 - [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
 - [rotary-scaling-by-length.md](bugs/rotary-scaling-by-length.md): Engines shared state whose rotary scaling depends on a prompt's length
 - [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects

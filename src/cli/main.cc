@@ -601,6 +601,10 @@ int main(int argc, char** argv) {
   spdlog::cfg::load_env_levels();
   // Under `ulimit -f` a log or a slab of shared memory can be too long. Both failures are handled.
   std::signal(SIGXFSZ, SIG_IGN);
+  // A container's first process gets only the signals that it handles or waits for.
+  if (getpid() == 1) {
+    for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int which) { _exit(128 + which); });
+  }
   try {
     return rangewell::cli::CommandLine().Run(argc, argv);
   } catch (const std::exception& error) {  // From the file system, or for lack of memory.

@@ -52,7 +52,8 @@ bool SourceFailures::Any(FetchResult::Outcome how) const {
 }
 
 Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Time now, Time deadline) {
-  if (Any(FetchResult::kDenied))
+  // A cached placement may name an address that has since gone to another pool's node.
+  if (Any(FetchResult::kDenied) && refreshes_ > 0)
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
   // Its owner will hear of that, and then say "miss" or name another holder. And it grants a lease

@@ -39,16 +39,15 @@ PageLender& ThisThreadsLender() {
 
 // BBR, the default of some kernels, paces in software and halves the throughput of a fast link. Such a kernel
 // gives CUBIC only to a process with CAP_NET_ADMIN, but Reno to any, and over short round trips the two are
-// alike.
+// alike. Any other default, such as DCTCP, is the operator's choice.
 void AvoidBbr(int socket) {
   const auto choose = [&](std::string_view name) {
     return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
   };
-  if (choose("cubic")) return;
   std::array<char, 16> name{};
   socklen_t size = name.size();
   getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
-  if (std::string_view(name.data(), name.size()).starts_with("bbr")) choose("reno");
+  if (std::string_view(name.data(), name.size()).starts_with("bbr") && !choose("cubic")) choose("reno");
 }
 
 }  // namespace

@@ -27,11 +27,15 @@ std::string Setting(const std::vector<std::string>& command, const std::string& 
   return value.empty() ? otherwise : value;
 }
 
-Result<io::TlsContext::Ptr> LoadTls(const std::vector<std::string>& command, const std::string& side) {
-  if (Setting(command, side + "cert-file").empty()) return io::TlsContext::Ptr();
+// From 3.5 on, etcd may have a second certificate, which is for dialing.
+Result<io::TlsContext::Ptr> LoadTls(const std::vector<std::string>& command, const std::string& side,
+                                    bool dials) {
+  const bool second = dials && !Setting(command, side + "client-cert-file").empty();
+  const std::string own = second ? side + "client-" : side;
+  if (Setting(command, own + "cert-file").empty()) return io::TlsContext::Ptr();
   return io::TlsContext::Load(
       {Setting(command, side + "trusted-ca-file", Setting(command, "peer-trusted-ca-file")),
-       Setting(command, side + "cert-file"), Setting(command, side + "key-file")});
+       Setting(command, own + "cert-file"), Setting(command, own + "key-file")});
 }
 
 }  // namespace
@@ -64,13 +68,16 @@ Result<EtcdSettings> EtcdSettings::From(const std::vector<std::string>& command)
   settings.self = members.extract(name).mapped();
   for (const auto& [other, url] : members) settings.others.push_back(url);
 
-  const auto peer_tls = LoadTls(command, "peer-");
+  const auto listen_tls = LoadTls(command, "peer-", /*dials=*/false);
+  if (!listen_tls.ok()) return listen_tls.status();
+  const auto peer_tls = LoadTls(command, "peer-", /*dials=*/true);
   if (!peer_tls.ok()) return peer_tls.status();
-  const auto client_tls = LoadTls(command, "");
+  const auto client_tls = LoadTls(command, "", /*dials=*/true);
   if (!client_tls.ok()) return client_tls.status();
+  settings.listen_tls = *listen_tls;
   settings.peer_tls = *peer_tls;
   settings.client_tls = *client_tls;
-  if (UsesTls(settings.self) && !settings.peer_tls)
+  if (UsesTls(settings.self) && !settings.listen_tls)
     return Status(Code::kInvalid, "with https, etcd needs --peer-cert-file and --peer-trusted-ca-file");
   return settings;
 }

@@ -22,7 +22,8 @@ struct EtcdSettings {
   std::vector<std::string> listen;       // These three are peer URLs.
   std::string self;
   std::vector<std::string> others;
-  io::TlsContext::Ptr peer_tls;
+  io::TlsContext::Ptr listen_tls;
+  io::TlsContext::Ptr peer_tls;  // These two are for asking, at peer and client URLs.
   io::TlsContext::Ptr client_tls;
 };
 

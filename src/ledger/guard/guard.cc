@@ -40,7 +40,7 @@ Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings sett
     auto acceptor = Listen(context, url);
     if (!acceptor.ok()) return acceptor.status();
     asio::co_spawn(context,
-                   RefuseAll(std::move(*acceptor), UsesTls(url) ? &settings.peer_tls : nullptr, claim),
+                   RefuseAll(std::move(*acceptor), UsesTls(url) ? &settings.listen_tls : nullptr, claim),
                    asio::detached);
   }
   Survey survey(context, settings, http_urls);

@@ -7,6 +7,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr Duration kAckInterval = 50ms;
+constexpr Duration kProbeWriterAfter = 4s;
 constexpr uint64_t kLargestPacket = 64 * kKiB;  // As the kernel joins them.
 constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
@@ -128,7 +129,22 @@ void WriteHandler::Start(const wire::Write& write) {
   step_ = std::clamp<uint64_t>(write.step(), 1, kMaxWriteStep);
   last_ack_ = began_ = worker_.loop().Now();
   session_.Begin(this);
+  if (session_.local_socket() == nullptr) WatchWriter();
   Receive();
+}
+
+// A writer may rightly pause for long, while it gives way to reads. But its kernel takes an acknowledgement
+// even then, unless its host has vanished.
+void WriteHandler::WatchWriter() {
+  if (!watch_) watch_ = worker_.loop().NewTimer();
+  watch_->Set(worker_.loop().Now() + kProbeWriterAfter, [this] {
+    if (!write_ || batch_) return;
+    if (worker_.loop().Now() - last_ack_ >= kProbeWriterAfter) {
+      if (session_.stream().socket().has_undelivered()) return session_.Reset();
+      Acknowledge();
+    }
+    WatchWriter();
+  });
 }
 
 void WriteHandler::Receive() {

@@ -56,6 +56,7 @@ class WriteHandler final : public RequestHandler {
   void EndItem(const std::optional<Refusal>& refusal);
 
   void Receive();
+  void WatchWriter();
   size_t BytesToNextStep() const;
   void Acknowledge();
   void AddAck(uint64_t bytes);
@@ -67,6 +68,7 @@ class WriteHandler final : public RequestHandler {
   std::unique_ptr<IncomingWrite> write_;  // Of the last in `written_`, until that is sealed.
   std::unique_ptr<Batch> batch_;
   std::unique_ptr<io::Timer> wait_for_room_;
+  std::unique_ptr<io::Timer> watch_;
   Time began_;
   uint64_t step_ = 1;  // As in wire::Write.
   bool timed_ = false;

@@ -119,6 +119,25 @@ def test_a_guard_that_waits_takes_up_renewed_certificates(tmp_path):
         assert answers_those_with(new)
 
 
+def test_guards_dial_each_other_with_their_members_certificates_for_that(tmp_path: Path) -> None:
+    new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+    commands = [f"{new} -subj /CN=authority -keyout ca.key -out ca.pem"] + [
+        f"""{new} -subj /O={use} -CA ca.pem -CAkey ca.key -keyout {use}.key -out {use}.pem
+            -addext basicConstraints=CA:false -addext extendedKeyUsage={use}Auth
+            -addext subjectAltName=IP:127.0.0.1"""
+        for use in ("server", "client")
+    ]
+    for command in commands:
+        subprocess.run(command.split(), cwd=tmp_path, env=NATIVE_ENVIRONMENT, check=True)
+    flags = [f"--peer-trusted-ca-file={tmp_path}/ca.pem"]
+    for prefix, use in ("peer", "server"), ("peer-client", "client"):
+        flags += [f"--{prefix}-cert-file={tmp_path}/{use}.pem", f"--{prefix}-key-file={tmp_path}/{use}.key"]
+    first, second = sorted(f"https://{free_address()}" for _ in range(2))  # The first wins ties.
+    (tmp_path / "other").mkdir()
+    with waiting(*guard_of_last(tmp_path / "other", [first, second], *flags)):
+        assert run_program(*guard_of_last(tmp_path, [second, first], *flags)).returncode == 0
+
+
 def test_a_read_that_another_etcd_answers_lets_no_member_go(play, tmp_path):
     stranger = play(
         lambda: json.dumps(
