@@ -535,6 +535,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [rollback-undid-revocations.md](bugs/rollback-undid-revocations.md): `helm rollback` undid a revocation
 - [idle-connections-locked-engines-out.md](bugs/idle-connections-locked-engines-out.md): idle connections filled a token's share of a node
 - [four-small-outages.md](bugs/four-small-outages.md): vanished writers, reused addresses, the guard in a container, and congestion control
+- [attributes-beside-a-loan.md](bugs/attributes-beside-a-loan.md): large attributes after tiny objects took a node past its limit
 - [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
 - [rotary-scaling-by-length.md](bugs/rotary-scaling-by-length.md): Engines shared state whose rotary scaling depends on a prompt's length
 - [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects

@@ -17,3 +17,5 @@ Python takes only one key more than the limit from a mapping.
 
 In the closing runs, on a new virtual machine, the script showed harm in four runs of four, at `de5b5fa6` and `2d0d0eaf`, and in one of two at `1e617b82`. Calls were up to 298 ms late, also with nothing else running. Its control was at most 4 ms late.
 The lead, a model, did not trace it. One guess is that the thread that frees the copies holds the lock on the address space, and so stops the caller. `test_a_put_many_with_gigabytes_of_attributes_ends_in_time` is expected to fail.
+
+A later try, on two cores of another machine, did not show it: 14 calls, with timeouts of 0.3 to 4 s, ended 4 to 14 ms late. Nothing was changed.

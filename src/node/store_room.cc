@@ -202,14 +202,16 @@ bool Store::OfferForRepair(const Version& repaired, uint64_t bytes) {
          saving;
 }
 
-// A few survivors can keep much of the heap resident, so only a measurement shows what may be given back.
+// A few survivors can keep much of the heap resident, so only a measurement shows what may be given back,
+// and what is left.
 void Store::SettleLoans() {
   io::Descriptor borrowed;  // Closing it frees a slab, so it waits until the lock is released.
   std::unique_lock lock(mutex_);
   borrowed = allowance_.Borrow(relays_.reserve());
-  if (!allowance_.CanRepay(0, memory_.lingering_overhead())) return;
+  const bool urgent = allowance_.MustMeasure() && next_trim_ != kNever;
+  if (!urgent && !allowance_.counts_holes() && !allowance_.CanRepay(0, memory_.lingering_overhead())) return;
   const Time began = hooks_.now();
-  if (began < next_trim_) return;
+  if (!urgent && began < next_trim_) return;
   next_trim_ = kNever;
   lock.unlock();
   const size_t resident = hooks_.trim_heap();
@@ -217,6 +219,7 @@ void Store::SettleLoans() {
       resident - std::min(resident, arena_->PrivateBytes() + storage::BlockBuffer::PooledBytes());
   lock.lock();
   next_trim_ = began + std::max<Duration>(kMinBetweenTrims, (hooks_.now() - began) * kTrimmingOneIn);
+  allowance_.Measured(heap, memory_.lingering_overhead());
   while (allowance_.CanRepay(heap, memory_.lingering_overhead())) arena_->ReclaimSlab();
 }
 

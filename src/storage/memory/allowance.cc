@@ -55,6 +55,7 @@ bool Allowance::Raise(Replica& replica, size_t tables) {
   used_ += growth;
   unpublished_overhead_ += growth;
   own += growth;
+  if (overhead > kMaxOverheadPerSmallReplica && arena_->lent_bytes() > 0) large_since_measured_ += growth;
   return true;
 }
 
@@ -111,7 +112,12 @@ void Allowance::BorrowForAdopted() {
 
 bool Allowance::CanRepay(size_t resident, size_t more) const {
   const size_t wanted = WithMargin(WithMargin(used_ + more));  // Or it would borrow again.
-  return arena_->lent_bytes() > 0 && std::max(resident, wanted) + arena_->slab_bytes() < limit();
+  return arena_->lent_bytes() > 0 && std::max(resident, wanted) + arena_->slab_bytes() < granted();
+}
+
+void Allowance::Measured(size_t resident, size_t more) {
+  large_since_measured_ = 0;
+  holes_ = resident > granted() ? resident - std::min(resident, used_ + more) : 0;
 }
 
 }  // namespace rangewell::storage

@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <atomic>
 #include <ranges>
 
@@ -30,7 +31,7 @@ class Allowance {
 
   explicit Allowance(std::shared_ptr<Arena> arena);
 
-  size_t limit() const { return base_ + arena_->lent_bytes(); }
+  size_t limit() const { return granted() - std::min(holes_, arena_->lent_bytes()); }
   size_t used() const { return used_; }
   size_t unpublished() const { return unpublished_count_; }
   // What a namespace's unpublished replicas come to, at their announced sizes.
@@ -58,6 +59,13 @@ class Allowance {
   // Whether a slab could go back if the heap had `resident` bytes, and `more` than is used were counted.
   bool CanRepay(size_t resident, size_t more) const;
 
+  // Large attributes do not fit the holes that small replicas leave. So while there is a loan, the heap must
+  // be trimmed and measured whenever they have taken much of it.
+  bool MustMeasure() const { return large_since_measured_ > base_ / 8; }
+  // If the heap has outgrown the allowance, its holes count against the loan until it no longer has.
+  void Measured(size_t resident, size_t more);
+  bool counts_holes() const { return holes_ > 0; }
+
  private:
   struct Unpublished {
     size_t replicas = 0;
@@ -69,12 +77,15 @@ class Allowance {
     int64_t excess = 0;
   };
 
+  size_t granted() const { return base_ + arena_->lent_bytes(); }
   void EndUnpublished(const Replica& replica);
   void CountShare(const Replica& replica, int sign);
 
   const std::shared_ptr<Arena> arena_;
   const size_t base_;
   size_t used_ = 0;
+  size_t holes_ = 0;
+  size_t large_since_measured_ = 0;
   size_t replicas_ = 0;
   std::atomic<size_t> unpublished_count_ = 0;
   size_t unpublished_overhead_ = 0;

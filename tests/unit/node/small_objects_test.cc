@@ -72,6 +72,22 @@ TEST_F(Loans, TheDrivesBuffersAreNotTakenForRecords) {
   EXPECT_EQ(store_.room().free, kMemory);
 }
 
+TEST_F(Loans, AttributesDoNotGetWhatTheHeapKeepsForSmallObjects) {
+  while (puts_ < kBeyondTheAllowance) Put(4000);
+  const size_t granted = storage::Allowance::BaseFor(kMemory) + arena_->lent_bytes();
+  const std::string attributes(256 * kKiB, 'a');
+  const auto large_kept_of = [&](uint64_t count) {
+    for (uint64_t i = 0; i < count; ++i) Put(1, attributes);
+    return store_.stats().replicas * attributes.size();
+  };
+  const uint64_t many = 2 * granted / attributes.size();
+  heap_ = 2 * granted;
+  store_.Clear();
+  EXPECT_LE(large_kept_of(many), storage::Allowance::BaseFor(kMemory) + kMiB);
+  heap_ = granted;
+  EXPECT_GT(large_kept_of(many), granted - kMiB);
+}
+
 TEST_F(Loans, AttributesBorrowNothing) {
   while (store_.stats().evictions == 0) ASSERT_NO_FATAL_FAILURE(Put(1, std::string(256 * kKiB, 'a')));
   EXPECT_EQ(arena_->lent_bytes(), 0U);
