@@ -11,7 +11,8 @@ The server's challenge now says that the token is at its limit, and the client g
 
 **Options not taken.** A larger limit only moves the wall, at 24 KiB each. A refusal in the `Hello` would be *denied* to older clients. Without the second of grace, a write that awaits its commit could be closed, and withdrawn.
 
-**Afterwards.** 400 such engines all read, and all read again, with the nodes at 46 MiB of private memory.
+**Afterwards.** 400 such engines all read, and all read again, with the nodes at 46 MiB of private memory. So did 4,800 clients of one thread each, with one token and TLS, at one node of 16 GiB. It had 5,457 descriptors, and 89 MiB.
+The clients took turns, so a burst from all of them is untried. The same run without the fix had not got through its clients after 150 s, against 68 s, and was stopped.
 
 **The tests** are in `tests/cluster/faults/test_connections.py`. `test_idle_connections_are_small_and_their_number_goes_by_the_nodes_memory` counted the connections that were admitted. It now counts those that stay open, between the same bounds.
 
