@@ -47,7 +47,9 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [removing-after-a-takeover.md](removing-after-a-takeover.md) | From 11 s to milliseconds, by keeping in the ledger which nodes a lease can name |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
 | [real-size.md](real-size.md) | Large puts, and what a byte costs at real size |
-| [tls-records.md](tls-records.md) | TLS in the kernel, or without OpenSSL's copies |
+| [tls-records.md](tls-records.md) | TLS without OpenSSL's copies: libraries, the kernel, and our own records twice |
+| [first-connections.md](first-connections.md) | One full TLS handshake for a whole pool |
+| [a-new-nodes-memory.md](a-new-nodes-memory.md) | Taking a node's memory ahead of its puts |
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [small-objects.md](small-objects.md) | Small pages in blocks, an allowance that borrows slabs, and what a `put_many` costs |
 | [small-puts-in-batches.md](small-puts-in-batches.md) | Many small replicas in one message, and why a wide pool gains less from that |

@@ -105,3 +105,5 @@ An H200 was free once, with the code of about `0b3701a9`. The driver's calls and
 | Loads of 400 MiB with 50 ms, beside kernels of 1, 11 and 45 ms | None was late. Beside the longest, all four were *busy* |
 | A load from a healthy node, beside two from a paused one | Succeeded |
 | A process's first call, with 50 ms | [170 ms late](bugs/first-gpu-call-late.md) |
+
+At `63604b1b` a machine was asked for twice more, 38 minutes apart, with the tests and the benchmark packed. None could be started, so there are still no timings.
