@@ -224,7 +224,7 @@ int main(int count, char** words) {
                                                          {"direct-send-4k", Direct{false, 4096}},
                                                          {"direct-both-4k", Direct{false, 4096, 4096}},
                                                          {"direct-both-2k", Direct{false, 2048, 2048}},
-                                                         {"direct-both-16k", Direct{false, kRecord, kRecord}},
+                                                         {"direct-both-3k", Direct{false, 3072, 3072}}, {"direct-both-16k", Direct{false, kRecord, kRecord}},
                                                          {"direct-ring", Direct{.ring = 12}},
                                                          {"intel", Direct{true}},
                                                          {"intel-both-3k", Direct{true, 3072, 3072}},

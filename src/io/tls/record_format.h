@@ -50,15 +50,13 @@ class Cursor {
 
   size_t left() const { return left_; }
 
-  // Moves past `bytes`, at most left(). `visit` gets each run of them, and how many more follow in its
-  // buffer.
+  // Moves past `bytes`, at most left(). `visit` gets each run of them.
   template <typename Visit>
   void Advance(size_t bytes, Visit visit) {
     for (left_ -= bytes; bytes > 0;) {
       for (; used_ == buffers_.front().iov_len; used_ = 0) buffers_ = buffers_.subspan(1);
-      const size_t rest = buffers_.front().iov_len - used_;
-      const size_t length = std::min(bytes, rest);
-      visit(Bytes(static_cast<uint8_t*>(buffers_.front().iov_base) + used_, length), rest - length);
+      const size_t length = std::min(bytes, buffers_.front().iov_len - used_);
+      visit(Bytes(static_cast<uint8_t*>(buffers_.front().iov_base) + used_, length));
       used_ += length;
       bytes -= length;
     }

@@ -8,18 +8,6 @@
 namespace rangewell::io::tls {
 namespace {
 
-// A user's bytes are seldom in any cache, and the cipher would wait for each line in turn. So it gets a slice
-// at a time, while the next is on its way. journal/tls-records.md has the trials.
-constexpr size_t kSliceBytes = 2 * kKiB;
-
-void Prefetch(const uint8_t* bytes, size_t length) {
-  constexpr size_t kCacheLine = 64;
-  for (size_t i = 0; i < length; i += kCacheLine) {
-    __builtin_prefetch(bytes + i, 0, 2);
-    asm volatile("");  // g++ deletes a loop that only prefetches.
-  }
-}
-
 OSSL_PARAM Octets(const char* name, const void* bytes, size_t length) {
   return OSSL_PARAM_construct_octet_string(name, const_cast<void*>(bytes), length);
 }
@@ -88,15 +76,9 @@ void RecordKey::Run(const uint8_t* from, uint8_t* to, size_t length) {
 }
 
 uint8_t* RecordKey::Run(Cursor& user, uint8_t* record, size_t length) {
-  user.Advance(length, [&](Bytes run, size_t following) {
-    while (!run.empty()) {
-      const Bytes slice = run.first(std::min(run.size(), kSliceBytes));
-      run = run.subspan(slice.size());
-      Prefetch(run.data(), std::min(run.size() + following, kSliceBytes));
-      use_ == Use::kEncrypt ? Run(slice.data(), record, slice.size())
-                            : Run(record, slice.data(), slice.size());
-      record += slice.size();
-    }
+  user.Advance(length, [&](Bytes run) {
+    use_ == Use::kEncrypt ? Run(run.data(), record, run.size()) : Run(record, run.data(), run.size());
+    record += run.size();
   });
   return record;
 }

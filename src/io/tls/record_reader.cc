@@ -99,7 +99,7 @@ void RecordReader::Open(Bytes record, Cursor& into) {
   if (authentic && content_.bytes().back() == kData && message_.empty()) {
     into = after;
   } else {
-    Cursor(into).Advance(direct_bytes, [](Bytes run, size_t) { std::ranges::fill(run, 0); });
+    Cursor(into).Advance(direct_bytes, [](Bytes run) { std::ranges::fill(run, 0); });
     authentic = authentic && Decrypt(record, into, 0);
   }
   if (!authentic) return Refuse(Alert::kBadRecordMac, "a record was damaged or altered on its way");
@@ -132,7 +132,7 @@ bool RecordReader::Decrypt(Bytes record, Cursor& into, size_t direct_bytes) {
 }
 
 void RecordReader::Deliver(Cursor& into) {
-  into.Advance(std::min(into.left(), content_.bytes().size()), [&](Bytes run, size_t) {
+  into.Advance(std::min(into.left(), content_.bytes().size()), [&](Bytes run) {
     std::memcpy(run.data(), content_.bytes().data(), run.size());
     content_.DropFirst(run.size());
   });

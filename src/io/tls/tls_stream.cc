@@ -201,7 +201,7 @@ Moved TlsStream::Write(std::span<const iovec> from) {
   if (unreported_ > 0 && Flush(/*more_to_come=*/unreported_ < offered)) {
     bytes = std::min(unreported_, offered);
     unreported_ -= bytes;
-    source.Advance(bytes, [](tls::Bytes, size_t) {});
+    source.Advance(bytes, [](tls::Bytes) {});
   }
   while (unreported_ == 0 && bytes < offered) {
     const size_t batch = std::min(offered - bytes, tls::RecordWriter::kBatchBytes);
