@@ -150,7 +150,7 @@ void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
 void OwnerLinks::AwaitParting(Time until, const io::Callback& done) {
   const auto is_parting = [](const Link& link) { return link.parting != nullptr; };
   if (loop_.Now() >= until || std::ranges::none_of(std::views::values(links_), is_parting)) return done();
-  heartbeat_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
+  parting_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
 }
 
 // A node that has no pool yet may have replicas from its drives.

@@ -123,6 +123,7 @@ class OwnerLinks {
   std::unique_ptr<io::Timer> heartbeat_timer_;
   std::unique_ptr<io::Timer> uses_timer_ = loop_.NewTimer();
   std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
+  std::unique_ptr<io::Timer> parting_timer_ = loop_.NewTimer();
   Time swept_at_ = kNever;  // As in a Link, until each such heartbeat has been answered.
   Time sweeps_rest_until_ = kLongAgo;
 
