@@ -55,25 +55,28 @@ __attribute__((target("pclmul,sse4.2"))) uint32_t SkipQuickly(uint32_t state, ui
   return Multiply(state, Multiply(kPowers.low[zeros % 256], kPowers.high[zeros / 256]));
 }
 
-template <typename Word>
-Word TakeWord(ConstBuffer& bytes) {
-  Word word = 0;
-  std::memcpy(&word, bytes.data(), sizeof word);
-  bytes = bytes.subspan(sizeof word);
-  return word;
+// ISA-L takes longer to begin and end than this takes in all. A small read's residues are hundreds of such
+// runs, of lengths that no branch predicts. So the odd bytes go first, as one word behind zeros, which change
+// no state of 0. The real state is added afterwards.
+constexpr size_t kShortRun = 256;
+__attribute__((target("pclmul,sse4.2"))) uint32_t ExtendShort(uint32_t state, ConstBuffer bytes) {
+  constexpr size_t kWord = sizeof(uint64_t);
+  if (bytes.size() < kWord) {
+    for (const std::byte byte : bytes) state = _mm_crc32_u8(state, static_cast<uint8_t>(byte));
+    return state;
+  }
+  const auto word_at = [&](size_t at) {
+    uint64_t word = 0;
+    std::memcpy(&word, &bytes[at], kWord);
+    return word;
+  };
+  const size_t odd = bytes.size() % kWord;
+  uint64_t own = _mm_crc32_u64(0, word_at(0) << 1 << (63 - 8 * odd));
+  for (size_t at = odd; at < bytes.size(); at += kWord) own = _mm_crc32_u64(own, word_at(at));
+  return static_cast<uint32_t>(own) ^ Multiply(state, kPowers.low[bytes.size()]);
 }
 
-// ISA-L takes longer to begin and end than this takes in all. A small read's residues are hundreds of such
-// runs.
-constexpr size_t kShortRun = 256;
-__attribute__((target("sse4.2"))) uint32_t ExtendShort(uint32_t state, ConstBuffer bytes) {
-  uint64_t wide = state;
-  while (bytes.size() >= 8) wide = _mm_crc32_u64(wide, TakeWord<uint64_t>(bytes));
-  state = static_cast<uint32_t>(wide);
-  if (bytes.size() >= 4) state = _mm_crc32_u32(state, TakeWord<uint32_t>(bytes));
-  if (bytes.size() >= 2) state = _mm_crc32_u16(state, TakeWord<uint16_t>(bytes));
-  return bytes.empty() ? state : _mm_crc32_u8(state, TakeWord<uint8_t>(bytes));
-}
+bool HasCrcInstructions() { return __builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2"); }
 
 __attribute__((target("avx"))) void ClearWideRegisters() { _mm256_zeroupper(); }
 #endif
@@ -192,7 +195,7 @@ void FinishStores() {
 uint32_t Extend(uint32_t state, ConstBuffer bytes) {
   if (bytes.empty()) return state;
 #if defined(__x86_64__)
-  if (bytes.size() < kShortRun && __builtin_cpu_supports("sse4.2")) return ExtendShort(state, bytes);
+  if (bytes.size() <= kShortRun && HasCrcInstructions()) return ExtendShort(state, bytes);
 #endif
   auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
   state = crc32_iscsi(data, static_cast<int>(bytes.size()), state);
@@ -210,7 +213,7 @@ uint32_t SkipPortably(uint32_t state, uint32_t zeros) {
 uint32_t Skip(uint32_t state, uint32_t zeros) {
   if (zeros == 0 || state == 0) return state;
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2")) return SkipQuickly(state, zeros);
+  if (HasCrcInstructions()) return SkipQuickly(state, zeros);
 #endif
   return SkipPortably(state, zeros);
 }

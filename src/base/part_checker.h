@@ -1,4 +1,4 @@
-// The reader's half of verification. storage/memory/stored_object.h has the sender's half, which makes
+// The reader's half of verification. storage/residues.h has the sender's half, which makes
 // residues.
 #pragma once
 

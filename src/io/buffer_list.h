@@ -19,7 +19,7 @@ class BufferList {
   void Add(const void* data, size_t length) {
     if (length == 0) return;
     bytes_ += length;
-    if (!buffers_.empty() && static_cast<char*>(buffers_.back().iov_base) + buffers_.back().iov_len == data) {
+    if (!buffers_.empty() && After(buffers_.back(), buffers_.back().iov_len) == data) {
       buffers_.back().iov_len += length;
     } else {
       buffers_.push_back({const_cast<void*>(data), length});
@@ -34,7 +34,7 @@ class BufferList {
       return;
     }
     while (length >= buffers_[first_].iov_len) length -= buffers_[first_++].iov_len;
-    buffers_[first_].iov_base = static_cast<char*>(buffers_[first_].iov_base) + length;
+    buffers_[first_].iov_base = After(buffers_[first_], length);
     buffers_[first_].iov_len -= length;
   }
 
@@ -60,6 +60,11 @@ class BufferList {
   bool empty() const { return bytes_ == 0; }
 
  private:
+  // A buffer may be null, and only count bytes.
+  static void* After(const iovec& buffer, size_t length) {
+    return reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(buffer.iov_base) + length);
+  }
+
   std::vector<iovec> buffers_;
   std::vector<iovec> cut_;
   size_t first_ = 0;

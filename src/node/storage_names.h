@@ -10,7 +10,6 @@ using storage::PagedBytes;
 using storage::PageRun;
 using storage::PageRuns;
 using storage::Pin;
-using storage::ResidueMaker;
 using storage::StoredObject;
 
 }  // namespace rangewell::node

@@ -36,7 +36,7 @@ uint32_t Fold(const Marked& bytes, uint32_t state, uint64_t begin, uint64_t end)
 template <typename Marked>
 class ResiduesOf {
  public:
-  explicit ResiduesOf(const Marked& object) : object_(object) {}
+  explicit ResiduesOf(Marked object) : object_(object) {}
 
   // The result means something if the span needs a residue.
   uint32_t Add(const Span& span) {
@@ -53,7 +53,7 @@ class ResiduesOf {
   }
 
  private:
-  const Marked& object_;
+  Marked object_;
   uint32_t state_ = 0;
   uint64_t position_ = 0;
 };

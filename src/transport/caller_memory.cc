@@ -1,22 +1,8 @@
 #include "transport/caller_memory.h"
 
-#include <algorithm>
-#include <utility>
-
 #include "io/memory/huge_pages.h"
-#include "io/memory/shared_memory.h"
 
 namespace rangewell::transport {
-
-// It goes by the distances between the places, since the simulator must not depend on an address.
-void CallerMemory::FaultLimit::Touch(const void* place) {
-  const auto address = reinterpret_cast<uintptr_t>(place);
-  const uintptr_t last = std::exchange(last_, address);
-  if (last != 0)
-    covered_ += std::min<uintptr_t>(io::kHugePageBytes, std::max(last, address) - std::min(last, address));
-}
-
-bool CallerMemory::FaultLimit::reached() const { return covered_ >= 3 * io::kHugePageBytes; }
 
 bool CallerMemory::DeadlineIsNear() const {
   constexpr Duration kLongRound = 200ms;

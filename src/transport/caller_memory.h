@@ -3,11 +3,14 @@
 // call wait for those that have begun. The memory is quiet when the last of them has ended.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/revocable.h"
 #include "io/loop.h"
 #include "io/memory/kernel_copier.h"
+#include "io/memory/shared_memory.h"
 
 namespace rangewell::transport {
 
@@ -17,8 +20,15 @@ class CallerMemory {
   // been touched must first be zeroed, which takes up to 4 ms in a virtual machine.
   class FaultLimit {
    public:
-    void Touch(const void* place);
-    bool reached() const;
+    // It goes by the distances between the places, since the simulator must not depend on an address.
+    void Touch(const void* place) {
+      const auto address = reinterpret_cast<uintptr_t>(place);
+      const uintptr_t last = std::exchange(last_, address);
+      if (last != 0)
+        covered_ +=
+            std::min<uintptr_t>(io::kHugePageBytes, std::max(last, address) - std::min(last, address));
+    }
+    bool reached() const { return covered_ >= 3 * io::kHugePageBytes; }
 
    private:
     uintptr_t last_ = 0;

@@ -11,7 +11,6 @@ namespace {
 // Bytes are checked while they are still in the processor's cache, so few are received at a time.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
-constexpr char kBytesAfterRefusal[] = "it sent bytes after a refusal";
 
 // A small read is likely to be used while it is in the cache. A larger one would only push other data out.
 constexpr uint64_t kBypassCacheFrom = 256 * kKiB;
@@ -47,57 +46,47 @@ IncomingChunk::IncomingChunk(Options options)
       asked_for_(BytesOf(options_.pieces)),
       stores_(StoresFor(asked_for_, options_.pieces.size())),
       checker_(options_.manifest),
-      walk_(options_.manifest.parts(), options_.pieces) {
-  PlanBatch();
-}
+      walk_(options_.manifest.parts(), options_.pieces) {}
 
 std::byte* IncomingChunk::PlaceOf(const Span& span) const {
   const Piece& piece = options_.pieces[span.extent];
   return piece.into + (span.offset - piece.offset);
 }
 
-void IncomingChunk::PlanBatch() {
-  SpanWalk ahead = walk_;
-  CallerMemory::FaultLimit faults;
-  for (size_t spans = 0; !ahead.done() && wanted_ < kBatchBytes && spans < kBatchSpans && !faults.reached();
-       ++spans) {
-    const Span span = ahead.Next();
-    wanted_ += span.length + (span.needs_residue ? sizeof residue_ : 0);
-    if (options_.memory.guarded()) faults.Touch(PlaceOf(span));
-  }
-}
-
-bool IncomingChunk::BeginStep() {
-  if (wanted_ == 0) PlanBatch();
-  copier_ = options_.memory.PrepareStep();
-  if (revoked()) return false;
-  if (copier_ == nullptr) return true;
-  ListPlaces();
-  return !options_.memory.MustPutOff(places_.next());
-}
-
 // There is a place for every byte that is wanted, so that one call can move them all.
-void IncomingChunk::ListPlaces() {
-  // On the heap, since a library that is loaded late may get little thread-local memory.
+void IncomingChunk::PlanBatch() {
+  // On the heap, since a library that is loaded late may get little thread-local memory. A step takes what it
+  // has put here.
   static thread_local std::vector<std::byte> fields(sizeof(wire::ReadHeader) + kBatchSpans * sizeof residue_);
   std::byte* next_field = fields.data();
   const auto add_field = [&](size_t bytes) {
     places_.Add(std::exchange(next_field, next_field + bytes), bytes);
   };
-  places_.Consume(places_.bytes());
   places_.Reserve(2 * std::min(options_.pieces.size() + 1, kBatchSpans));
-  if (!header_) add_field(sizeof arriving_header_ - bytes_);
-  const auto add = [&](const Span& span, size_t residue_bytes) {
-    places_.Add(PlaceOf(span), span.length);
-    if (span.needs_residue) add_field(sizeof residue_ - residue_bytes);
-  };
-  if (in_span_) add(span_, residue_bytes_);
-  for (SpanWalk ahead = walk_; places_.bytes() < wanted_;) add(ahead.Next(), 0);
+  if (bytes_ == 0) add_field(sizeof arriving_header_);
+  SpanWalk ahead = walk_;
+  CallerMemory::FaultLimit faults;
+  const bool has_places = options_.view == nullptr;
+  for (size_t spans = 0; !ahead.done() && wanted() < kBatchBytes && spans < kBatchSpans && !faults.reached();
+       ++spans) {
+    const Span span = ahead.Next();
+    std::byte* const place = has_places ? PlaceOf(span) : nullptr;
+    places_.Add(place, span.length);
+    if (span.needs_residue) add_field(sizeof residue_);
+    if (options_.memory.guarded()) faults.Touch(place);
+  }
+}
+
+bool IncomingChunk::BeginStep() {
+  if (wanted() == 0) PlanBatch();
+  copier_ = options_.memory.PrepareStep();
+  if (revoked()) return false;
+  return copier_ == nullptr || !options_.memory.MustPutOff(places_.next());
 }
 
 io::Moved IncomingChunk::ReadFrom(io::Stream& stream) {
   if (copier_ != nullptr) {
-    const Buffer scratch = copier_->Scratch(wanted_);
+    const Buffer scratch = copier_->Scratch(wanted());
     const iovec room{scratch.data(), scratch.size()};
     const io::Moved moved = stream.Read({&room, 1});
     if (moved.bytes > 0) Absorb(scratch.first(moved.bytes));
@@ -105,33 +94,33 @@ io::Moved IncomingChunk::ReadFrom(io::Stream& stream) {
   }
   const Revocable::Use use = options_.memory.Use();
   if (!use) return {};
-  ListPlaces();
   const io::Moved moved = stream.Read(places_.next());
   if (moved.bytes == 0) return moved;
-  for (const iovec& place : places_.next(moved.bytes)) {
-    if (!ended()) {
-      Absorb({static_cast<const std::byte*>(place.iov_base), place.iov_len});
-    } else if (nonsense_ == nullptr) {
-      GiveUp(kBytesAfterRefusal);
-    }
-  }
+  for (const iovec& place : places_.next(moved.bytes))
+    Take({static_cast<const std::byte*>(place.iov_base), place.iov_len}, nullptr);
+  Advance(moved.bytes);
   return moved;
 }
 
 void IncomingChunk::Absorb(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping) {
-  if (copier_ != nullptr) {
-    if (!options_.memory.Scatter(*copier_, bytes, places_.next())) return;
-    places_.Consume(bytes.size());
-  }
+  if (copier_ != nullptr && !options_.memory.Scatter(*copier_, bytes, places_.next())) return;
   const Revocable::Use use = copier_ == nullptr ? options_.memory.Use() : Revocable::Use(nullptr);
   if (!use) return;
-  wanted_ -= bytes.size();
+  Take(bytes, mapping);
+  Advance(bytes.size());
+  if (stores_ == crc::Stores::kBypassCache) crc::FinishStores();
+}
+
+void IncomingChunk::Take(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping) {
+  if (nonsense_ != nullptr) return;
   const size_t of_header = header_ ? 0 : AbsorbHeader(bytes);
   bytes_ += bytes.size();
-  if (nonsense_ != nullptr) return;
-  if (refused()) return of_header < bytes.size() ? GiveUp(kBytesAfterRefusal) : void(wanted_ = 0);
-  AbsorbBody(bytes.subspan(of_header), mapping);
-  if (stores_ == crc::Stores::kBypassCache) crc::FinishStores();
+  if (nonsense_ != nullptr || of_header == bytes.size()) return;
+  refused() ? GiveUp("it sent bytes after a refusal") : AbsorbBody(bytes.subspan(of_header), mapping);
+}
+
+void IncomingChunk::Advance(size_t bytes) {
+  places_.Consume(nonsense_ != nullptr || refused() ? wanted() : bytes);
 }
 
 size_t IncomingChunk::AbsorbHeader(ConstBuffer bytes) {
@@ -176,11 +165,6 @@ void IncomingChunk::EndSpan() {
   if (failed_part_) return;
   checked_to_ = span_.offset;
   if (span_.needs_residue && options_.on_residue) options_.on_residue(span_.part, residue);
-}
-
-void IncomingChunk::GiveUp(const char* nonsense) {
-  nonsense_ = nonsense;
-  wanted_ = 0;
 }
 
 void IncomingChunk::Vouch() {

@@ -31,7 +31,7 @@ class IncomingChunk {
 
   // False if nothing may be absorbed for now, or if the memory has been `revoked`, ever again.
   bool BeginStep();
-  size_t wanted() const { return wanted_; }
+  size_t wanted() const { return places_.bytes(); }  // What is left of a batch of spans.
   // The stream puts the bytes straight into their places, unless a copier is to.
   io::Moved ReadFrom(io::Stream& stream);
   // Whether the step is the kernel's to make, and has so many places that it is best made in one call, by
@@ -44,7 +44,9 @@ class IncomingChunk {
   void Vouch();
 
   bool revoked() const { return options_.memory.revoked(); }
-  bool ended() const { return wanted_ == 0 && (nonsense_ != nullptr || refused() || walk_.done()); }
+  bool ended() const {
+    return wanted() == 0 && (nonsense_ != nullptr || (header_ && (refused() || walk_.done())));
+  }
   // All that was asked for has come, whether or not it is good.
   bool complete() const { return ended() && nonsense_ == nullptr && !refused(); }
   uint64_t least_to_come() const { return ended() ? 0 : asked_for_ - std::min(asked_for_, bytes_); }
@@ -62,11 +64,12 @@ class IncomingChunk {
   bool refused() const { return header_ && header_->answer != wire::OK; }
   std::byte* PlaceOf(const Span& span) const;
   void PlanBatch();
-  void ListPlaces();
+  void Take(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping);
+  void Advance(size_t bytes);
   size_t AbsorbHeader(ConstBuffer bytes);
   void AbsorbBody(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping);
   void EndSpan();
-  void GiveUp(const char* nonsense);
+  void GiveUp(const char* nonsense) { nonsense_ = nonsense; }
 
   const Options options_;
   const uint64_t asked_for_;
@@ -82,9 +85,8 @@ class IncomingChunk {
   size_t residue_bytes_ = 0;
 
   uint64_t bytes_ = 0;
-  size_t wanted_ = sizeof arriving_header_;  // What is left of a batch of spans.
-  io::KernelCopier* copier_ = nullptr;       // If set, it makes this step's copies,
-  io::BufferList places_;                    // to these.
+  io::BufferList places_;               // Of the bytes that are wanted. Those of a view are null.
+  io::KernelCopier* copier_ = nullptr;  // If set, it makes this step's copies.
 
   uint64_t checked_to_ = 0;
   std::optional<size_t> failed_part_;  // The first.

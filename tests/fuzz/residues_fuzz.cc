@@ -4,7 +4,7 @@
 
 #include "base/part_checker.h"
 #include "fuzzing.h"
-#include "storage/memory/stored_object.h"
+#include "storage/memory/object_cursor.h"
 
 namespace rangewell::fuzz {
 namespace {

@@ -1,25 +1,29 @@
 #include "node/serve/span_source.h"
 
+#include "storage/memory/object_cursor.h"
+
 namespace rangewell::node {
 namespace {
 
 class ReplicaSource final : public SpanSource {
  public:
-  explicit ReplicaSource(Pin replica) : replica_(std::move(replica)), residues_(*replica_) {}
+  explicit ReplicaSource(Pin replica) : replica_(std::move(replica)) {}
 
   const Parts& parts() const override { return replica_->parts(); }
   bool MayLend() const override { return replica_->MayLend(); }
-  void Expect(const Extent& extent) const override { replica_->PrefetchEdges(extent); }
+  void Expect(const Extent& extent) const override { ahead_.PrefetchEdges(extent); }
 
   uint32_t Add(const Span& span, io::BufferList& buffers) override {
-    replica_->ForEachBuffer(span.offset, span.offset + span.length,
-                            [&](Buffer bytes) { buffers.Add(bytes.data(), bytes.size()); });
+    bytes_.ForEachBuffer(span.offset, span.offset + span.length,
+                         [&](ConstBuffer bytes) { buffers.Add(bytes.data(), bytes.size()); });
     return residues_.Add(span);
   }
 
  private:
   const Pin replica_;
-  ResidueMaker residues_;
+  const storage::ObjectCursor ahead_{*replica_};
+  const storage::ObjectCursor bytes_{*replica_};
+  storage::ResidueMaker residues_{*replica_};
 };
 
 class RelaySource final : public SpanSource {

@@ -32,7 +32,7 @@ void CopyBlocks(const StoredObject& object, uint64_t first, Buffer into) {
   for (uint64_t at = std::max(begin, marks_at); at < begin + into.size(); at += sizeof(uint32_t)) {
     const uint64_t block = (at - marks_at) / sizeof(uint32_t);
     if (block >= data_blocks) break;
-    const uint32_t mark = object.mark(std::min(object.marks().size(), (block + 1) << finer) - 1);
+    const uint32_t mark = object.marks()[std::min(object.marks().size(), (block + 1) << finer) - 1];
     std::memcpy(&into[at - begin], &mark, sizeof mark);
   }
 }

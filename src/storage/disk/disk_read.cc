@@ -55,7 +55,7 @@ class DiskRead::Window {
 
   // Makes the pieces, once the blocks have been read. False if one is not what was written.
   bool Check() {
-    ResiduesOf<Window> residues(*this);
+    ResiduesOf<const Window&> residues(*this);
     pieces_.reserve(spans_.size());
     for (size_t i = 0; i < spans_.size(); ++i) {
       const Span& span = spans_[i];

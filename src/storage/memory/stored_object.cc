@@ -74,21 +74,4 @@ bool StoredObject::Intact(size_t part) const {
   return ~state == manifest_->checksum(part);
 }
 
-void StoredObject::PrefetchEdges(const Extent& extent) const {
-  constexpr size_t kCacheLine = 64;
-  // The copy of such an extent is over before the processor would have begun to read ahead by itself.
-  constexpr uint64_t kMaxShortExtent = 2 * kKiB;
-  auto prefetch = [](Buffer bytes) {
-    for (size_t i = 0; i < bytes.size(); i += kCacheLine) {
-      __builtin_prefetch(&bytes[i]);
-      asm volatile("");  // g++ deletes a loop that only prefetches.
-    }
-  };
-  uint64_t next_mark = MarkAfter(extent.end());
-  if (extent.length > kMaxShortExtent) ForEachBuffer(MarkBefore(extent.offset), extent.offset, prefetch);
-  ForEachBuffer(extent.length > kMaxShortExtent ? extent.end() : MarkBefore(extent.offset),
-                std::min(size(), next_mark), prefetch);
-  __builtin_prefetch(&marks_[(next_mark >> mark_shift_) - 1]);
-}
-
 }  // namespace rangewell::storage

@@ -4,10 +4,10 @@
 #include <memory>
 #include <vector>
 
+#include "base/crc.h"
 #include "base/manifest.h"
 #include "base/parts.h"
 #include "storage/memory/paged_bytes.h"
-#include "storage/residues.h"
 
 namespace rangewell::storage {
 
@@ -41,12 +41,7 @@ class StoredObject : public PagedBytes {
   // Whether a part's bytes and marks still agree with the manifest.
   bool Intact(size_t part) const;
 
-  // As storage/residues.h has them.
   int mark_shift() const { return mark_shift_; }
-  uint32_t mark(size_t block) const { return marks_[block]; }
-
-  // Starts to bring into the cache what Fold will read on either side of `extent`, and a short extent itself.
-  void PrefetchEdges(const Extent& extent) const;
 
   const Manifest::Ptr& manifest() const { return manifest_; }
   void set_manifest(Manifest::Ptr manifest);
@@ -88,7 +83,5 @@ class StoredObject : public PagedBytes {
 
 // While any Pin exists, the object's memory is not reused.
 using Pin = std::shared_ptr<StoredObject>;
-
-using ResidueMaker = ResiduesOf<StoredObject>;
 
 }  // namespace rangewell::storage

@@ -37,5 +37,16 @@ TEST(CopyAndExtend, CopiesJustItsBytesAndAgreesWithExtendAtEveryLengthAndAlignme
   }
 }
 
+TEST(Extend, AgreesWithTheDefinitionAtEveryShortLength) {
+  std::mt19937 random(2);
+  std::vector<std::byte> bytes;
+  const auto start = static_cast<uint32_t>(random());
+  for (uint32_t state = start; bytes.size() < 600;) {
+    ASSERT_EQ(Extend(start, bytes), state) << bytes.size() << " bytes";
+    state ^= static_cast<uint8_t>(bytes.emplace_back(static_cast<std::byte>(random())));
+    for (int bit = 0; bit < 8; ++bit) state = (state >> 1) ^ ((state & 1) != 0 ? 0x82f63b78 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace rangewell::crc

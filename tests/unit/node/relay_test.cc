@@ -10,6 +10,7 @@
 #include "node/relay/relay_cache.h"
 #include "node/serve/span_source.h"
 #include "server_keys.h"
+#include "storage/memory/object_cursor.h"
 
 namespace rangewell::node {
 namespace {
@@ -52,7 +53,7 @@ class Relayed : public testing::Test {
     while (const auto partial_copy = relay_->TakeWanted()) {
       const std::vector<transfer::Piece> pieces = partial_copy->Pieces();
       for (const auto& piece : pieces) std::copy_n(&data_[piece.offset], piece.length, piece.into);
-      ResidueMaker residues(*replica_);
+      storage::ResidueMaker residues(*replica_);
       for (SpanWalk<transfer::Piece> walk(relay_->parts(), pieces); !walk.done();) {
         const Span span = walk.Next();
         const uint32_t residue = residues.Add(span);
