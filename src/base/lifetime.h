@@ -3,6 +3,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/recycling.h"
+
 namespace rangewell {
 
 // A member that lets callbacks outlive the object that made them. For use on one loop.
@@ -24,10 +26,10 @@ class Lifetime {
   }
 
   // Treats the callbacks guarded so far as if the owner were gone.
-  void Renew() { token_ = std::make_shared<char>(); }
+  void Renew() { token_ = MakeRecycled<char>(); }
 
  private:
-  std::shared_ptr<void> token_ = std::make_shared<char>();
+  std::shared_ptr<void> token_ = MakeRecycled<char>();
 };
 
 }  // namespace rangewell

@@ -50,13 +50,6 @@ void LaunchChange(Context& context, Time deadline, Status timed_out, const std::
   });
 }
 
-void CountRead(Tallies& tallies, const Status& status) {
-  tallies.Add(&Counters::reads);
-  if (status.code() == Code::kMiss) tallies.Add(&Counters::misses);
-  if (status.code() == Code::kBusy) tallies.Add(&Counters::busy);
-  if (status.code() == Code::kTimeout) tallies.Add(&Counters::timeouts);
-}
-
 // So that adding it to a time cannot overflow.
 Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
 
@@ -204,11 +197,7 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
     CountRead(context_->tallies, refusal);
     return refusal;
   }
-  const auto call =
-      NewCall<Status>(began + options.timeout, ReadTimedOut(), [this, done = std::move(done)](Status status) {
-        CountRead(context_->tallies, status);
-        done(std::move(status));
-      });
+  const auto call = MakeRecycled<ReadCall>(began + options.timeout, context_->tallies, std::move(done));
   TraceRead(call.get(), ReadPhase::kThread);
   call->Guard(options.on_progress);
   context_->calls.Add(call);

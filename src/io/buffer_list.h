@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <span>
-#include <vector>
 
+#include "base/recycling.h"
 #include "io/loop.h"
 
 namespace rangewell::io {
@@ -65,8 +65,8 @@ class BufferList {
     return reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(buffer.iov_base) + length);
   }
 
-  std::vector<iovec> buffers_;
-  std::vector<iovec> cut_;
+  RecycledVector<iovec> buffers_;
+  RecycledVector<iovec> cut_;
   size_t first_ = 0;
   size_t bytes_ = 0;
 };

@@ -1,8 +1,10 @@
 #include "io/timer_queue.h"
 
+#include "base/recycling.h"
+
 namespace rangewell::io {
 
-class TimerQueue::QueuedTimer final : public Timer {
+class TimerQueue::QueuedTimer final : public Timer, public Recycled {
  public:
   explicit QueuedTimer(TimerQueue& queue) : queue_(queue) {}
   ~QueuedTimer() override { QueuedTimer::Cancel(); }

@@ -29,10 +29,10 @@ void EncodeExtents(std::span<const Extent> extents, Read& read) {
   }
 }
 
-std::optional<std::vector<Extent>> DecodeExtents(const Read& read, uint64_t object_size) {
+std::optional<Extents> DecodeExtents(const Read& read, uint64_t object_size) {
   const auto& values = read.patterns();
   if (values.size() % 4 != 0) return std::nullopt;
-  std::vector<Extent> extents;
+  Extents extents;
   uint64_t end = 0;
   for (int i = 0; i < values.size(); i += 4) {
     uint64_t gap = values[i];

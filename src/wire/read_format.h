@@ -3,9 +3,9 @@
 
 #include <array>
 #include <optional>
-#include <vector>
 
 #include "base/parts.h"
+#include "base/recycling.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::wire {
@@ -49,10 +49,12 @@ struct ReadHeader {
 };
 static_assert(sizeof(ReadHeader) == 6);
 
+using Extents = RecycledVector<Extent>;
+
 // `extents` are sorted, not empty, and don't overlap.
 void EncodeExtents(std::span<const Extent> extents, Read& read);
 
 // Gives nothing unless there are at most kMaxExtentsPerRequest, as above, and all inside the object.
-std::optional<std::vector<Extent>> DecodeExtents(const Read& read, uint64_t object_size);
+std::optional<Extents> DecodeExtents(const Read& read, uint64_t object_size);
 
 }  // namespace rangewell::wire

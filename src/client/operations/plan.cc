@@ -23,15 +23,15 @@ Status TooMany(std::string_view what, size_t most) {
 }
 
 // Returns false, and leaves nothing of use in `items`, if it was cut off.
-template <typename T, typename Less>
-bool Sort(std::vector<T>& items, Less less, Cutoff& cutoff) {
+template <typename Items, typename Less>
+bool Sort(Items& items, Less less, Cutoff& cutoff) {
   if (items.size() <= kMaxSortedAtOnce) {
     boost::sort::pdqsort_branchless(items.begin(), items.end(), less);
     return !cutoff.PassedAfter(static_cast<int64_t>(items.size()));
   }
   struct Abandoned {};  // There is no other way out of a library's sort.
   try {
-    boost::sort::pdqsort_branchless(items.begin(), items.end(), [&](const T& a, const T& b) {
+    boost::sort::pdqsort_branchless(items.begin(), items.end(), [&](const auto& a, const auto& b) {
       if (cutoff.PassedAfter(1)) throw Abandoned();
       return less(a, b);
     });
@@ -207,10 +207,10 @@ uint64_t Plan::DeliveredBefore(uint64_t offset) {
   return their_bytes_;
 }
 
-Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std::vector<ObjectRead>& objects,
-                                         Cutoff& cutoff) {
+Result<ObjectPlans> PlanRead(std::string_view name_space, const std::vector<ObjectRead>& objects,
+                             Cutoff& cutoff) {
   if (objects.size() > kMaxKeysPerCall) return TooMany("objects", kMaxKeysPerCall);
-  std::vector<ObjectPlan> plans;
+  ObjectPlans plans;
   plans.reserve(objects.size());
   uint64_t ranges = 0;
   size_t buffers = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/recycling.h"
 #include "client/runtime/cutoff.h"
 #include "rangewell/status.h"
 #include "rangewell/types.h"
@@ -20,7 +21,7 @@ class Plan {
   static Result<Plan> Make(const std::vector<Range>& ranges, const std::vector<Buffer>& into, Cutoff& cutoff);
 
   // What to fetch: sorted and disjoint, so a byte that is asked for twice is fetched once.
-  const std::vector<Piece>& pieces() const { return reordered_ ? sorted_ : asked_; }
+  const RecycledVector<Piece>& pieces() const { return reordered_ ? sorted_ : asked_; }
   uint64_t runs() const { return runs_; }  // What counts towards kMaxRangesPerRead.
   uint64_t fetched_bytes() const { return fetched_bytes_; }
   uint64_t delivered_bytes() const { return delivered_bytes_; }
@@ -41,10 +42,10 @@ class Plan {
   bool Lay(const std::vector<Range>& ranges, const std::vector<Buffer>& into, Cutoff& cutoff);
   bool Reorder(Cutoff& cutoff);
 
-  std::vector<Piece> asked_;  // In the caller's order.
+  RecycledVector<Piece> asked_;  // In the caller's order.
   bool reordered_ = false;
-  std::vector<Piece> sorted_;
-  std::vector<Piece> repeats_;
+  RecycledVector<Piece> sorted_;
+  RecycledVector<Piece> repeats_;
   size_t filled_repeats_ = 0;
   uint64_t runs_ = 0;
   uint64_t fetched_bytes_ = 0;
@@ -62,8 +63,10 @@ struct ObjectPlan {
   std::shared_ptr<std::optional<Version>> settled = nullptr;
 };
 
+using ObjectPlans = RecycledVector<ObjectPlan>;
+
 // Also refuses bad keys, a read that is over the limits as a whole, and buffers that overlap.
-Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std::vector<ObjectRead>& objects,
-                                         Cutoff& cutoff);
+Result<ObjectPlans> PlanRead(std::string_view name_space, const std::vector<ObjectRead>& objects,
+                             Cutoff& cutoff);
 
 }  // namespace rangewell::client

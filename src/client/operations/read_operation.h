@@ -1,18 +1,39 @@
 // One read, of one object or several, under one deadline.
 #pragma once
 
-#include <list>
-
 #include "client/operations/object_reader.h"
 
 namespace rangewell::client {
 
 inline Status ReadTimedOut() { return {Code::kTimeout, "the read did not finish in time"}; }
 
-class ReadOperation final : public Operation {
+inline void CountRead(Tallies& tallies, const Status& status) {
+  tallies.Add(&Counters::reads);
+  if (status.code() == Code::kMiss) tallies.Add(&Counters::misses);
+  if (status.code() == Code::kBusy) tallies.Add(&Counters::busy);
+  if (status.code() == Code::kTimeout) tallies.Add(&Counters::timeouts);
+}
+
+// It counts its outcome, and puts a timeout into words only if there is one.
+class ReadCall final : public CallFor<Status> {
  public:
-  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options,
-                Admission::Ticket ticket, CallPtr<Status> call)
+  ReadCall(Time deadline, Tallies& tallies, std::function<void(Status)> done)
+      : CallFor(deadline, {Code::kTimeout, ""}, std::move(done)), tallies_(tallies) {}
+
+ private:
+  void Deliver() override {
+    if (answer_.code() == Code::kTimeout && answer_.message().empty()) answer_ = ReadTimedOut();
+    CountRead(tallies_, answer_);
+    CallFor::Deliver();
+  }
+
+  Tallies& tallies_;
+};
+
+class ReadOperation final : public Operation, public Recycled {
+ public:
+  ReadOperation(Context& context, ObjectPlans objects, ReadOptions options, Admission::Ticket ticket,
+                CallPtr<Status> call)
       : context_(context),
         objects_(std::move(objects)),
         options_(std::move(options)),
@@ -25,7 +46,7 @@ class ReadOperation final : public Operation {
   Time CheckProgress() override;
 
  private:
-  using Readers = std::list<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
+  using Readers = RecycledList<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
 
   void StartMore();
   void PrefetchPlacements();
@@ -34,7 +55,7 @@ class ReadOperation final : public Operation {
   void Withdraw();
 
   Context& context_;
-  std::vector<ObjectPlan> objects_;  // Until they go to their readers.
+  ObjectPlans objects_;  // Until they go to their readers.
   ReadOptions options_;
   const Admission::Ticket ticket_;
   const CallPtr<Status> call_;

@@ -47,7 +47,7 @@ class Call : public Revocable {
 
 // It always holds the answer that the caller would get if it ended now, which at first is a timeout.
 template <typename T>
-class CallFor final : public Call {
+class CallFor : public Call {
  public:
   CallFor(Time deadline, T answer, std::function<void(T)> done)
       : Call(deadline), answer_(std::move(answer)), done_(std::move(done)) {}
@@ -61,10 +61,12 @@ class CallFor final : public Call {
     Update([&](T& held) { held = std::move(answer); });
   }
 
- private:
+ protected:
   void Deliver() override { std::exchange(done_, nullptr)(std::move(answer_)); }
 
-  T answer_;
+  T answer_;  // NOLINT(readability-identifier-naming)
+
+ private:
   std::function<void(T)> done_;
 };
 

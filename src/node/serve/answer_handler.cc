@@ -61,7 +61,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
 }
 
 void AnswerHandler::Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> source,
-                           std::vector<Extent> extents) {
+                           wire::Extents extents) {
   Traffic& traffic = session_.worker().traffic();
   ++traffic.reads;
   traffic.bytes_read += BytesIn(extents);

@@ -28,12 +28,12 @@ class AnswerHandler : public RequestHandler {
     Pin replica;
     storage::DiskPin on_disk;      // If the replica is not in memory.
     std::shared_ptr<Relay> relay;  // If there is no replica.
-    std::vector<Extent> extents;
+    wire::Extents extents;
   };
 
   // Also sets the deadline, and charges the token for the answer.
   Found Find(const wire::Read& read);
-  void Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, std::vector<Extent> extents);
+  void Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, wire::Extents extents);
   void CountWait();  // It counts once for each answer.
 
   // For an answer that is not a refusal: before each turn at sending, after the last, and when the reader has

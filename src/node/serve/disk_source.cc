@@ -34,8 +34,8 @@ class DiskSource final : public SpanSource {
 
 }  // namespace
 
-std::unique_ptr<SpanSource> SpanSource::Of(const storage::DiskPin& copy, std::vector<Extent> extents) {
-  return std::make_unique<DiskSource>(copy, std::move(extents));
+std::unique_ptr<SpanSource> SpanSource::Of(const storage::DiskPin& copy, std::span<const Extent> extents) {
+  return std::make_unique<DiskSource>(copy, std::vector(extents.begin(), extents.end()));
 }
 
 }  // namespace rangewell::node

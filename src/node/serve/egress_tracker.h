@@ -3,12 +3,12 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 #include <map>
 #include <mutex>
 #include <optional>
 
 #include "base/ids.h"
+#include "base/recycling.h"
 #include "io/loop.h"
 #include "node/serve/recent_reads.h"
 #include "wire/messages.pb.h"
@@ -52,7 +52,7 @@ class EgressTracker {
     wire::Answer answer_ = wire::OK;
     bool hot_ = false;
     bool wants_ack_ = false;
-    std::list<Flow>::iterator flow_;
+    RecycledList<Flow>::iterator flow_;
     std::optional<Duration> held_;
   };
 
@@ -90,7 +90,7 @@ class EgressTracker {
   const io::Loop& clock_;
   RecentReads reads_;
   std::mutex mutex_;
-  std::list<Flow> flows_;
+  RecycledList<Flow> flows_;
   double share_ = 0;  // The seconds of link that a transfer would have had, if it had always been in flight.
   Time advanced_;
   // Of recent transfers. Until there are some, the link is taken to be slow, so that a crowd is noticed.

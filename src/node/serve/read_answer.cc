@@ -23,8 +23,7 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header.Sealed()), walk
   buffers_.Add(&header_, sizeof header_);
 }
 
-ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source,
-                       std::vector<Extent> extents)
+ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, wire::Extents extents)
     : header_(header.Sealed()),
       source_(std::move(source)),
       extents_(std::move(extents)),

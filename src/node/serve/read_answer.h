@@ -10,12 +10,12 @@
 
 namespace rangewell::node {
 
-class ReadAnswer {
+class ReadAnswer : public Recycled {
  public:
   // A refusal: just the header.
   explicit ReadAnswer(wire::ReadHeader header);
   // If the header says that the source is filling, each part is sent once it has arrived.
-  ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, std::vector<Extent> extents);
+  ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, wire::Extents extents);
   ReadAnswer(const ReadAnswer&) = delete;
 
   // Sends a turn's worth. kWait means: call WhenSendable.
@@ -33,7 +33,7 @@ class ReadAnswer {
 
   wire::ReadHeader header_;
   std::unique_ptr<SpanSource> source_;
-  std::vector<Extent> extents_;
+  wire::Extents extents_;
   SpanWalk<Extent> walk_;
   io::BufferList buffers_;
   boost::container::static_vector<uint32_t, io::Stream::kMaxBuffers / 2> residues_;  // Those in `buffers_`.

@@ -1,6 +1,7 @@
 // Where the bytes of one answer come from: a replica in memory or on a drive, or a relay.
 #pragma once
 
+#include "base/recycling.h"
 #include "node/relay/relay.h"
 #include "node/storage_names.h"
 #include "storage/disk/disk_copy.h"
@@ -8,11 +9,11 @@
 namespace rangewell::node {
 
 // Is given the spans of a SpanWalk in order, and keeps their memory from being reused.
-class SpanSource {
+class SpanSource : public Recycled {
  public:
   static std::unique_ptr<SpanSource> Of(Pin replica);
   static std::unique_ptr<SpanSource> Of(std::shared_ptr<Relay> relay, Relay::Supply supply);
-  static std::unique_ptr<SpanSource> Of(const storage::DiskPin& copy, std::vector<Extent> extents);
+  static std::unique_ptr<SpanSource> Of(const storage::DiskPin& copy, std::span<const Extent> extents);
   virtual ~SpanSource() = default;
 
   virtual const Parts& parts() const = 0;

@@ -59,7 +59,7 @@ Download::Download(ConnectionPool& connections, Dispatcher& dispatcher, Options 
       observer_(observer),
       id_(dispatcher.process_id() << 32 | loop_.Random() >> 32),
       job_(dispatcher, AlignedToParts(options_.job, *options_.manifest), loop_,
-           lifetime_.Guard([this](Dispatcher::Orders orders) { Obey(std::move(orders)); })),
+           [this](Dispatcher::Orders orders) { Obey(std::move(orders)); }),
       verified_to_(options_.job.pieces.front().offset) {
   if (options_.idle_limit > 0s) WatchForIdleness();
 }
@@ -89,7 +89,7 @@ void Download::Start(Permit permit) {
   auto done = [this, request](const FetchResult& result) { Fetched(request, result); };
   request->thread = share ? observer_.SpareThread() : nullptr;
   if (counted_by_ == 0) counted_by_ = request->permit.id;
-  FetchRequest fetch = RequestFor(request->permit, pieces, request->thread == nullptr);
+  FetchRequest fetch = RequestFor(*request, pieces);
   if (fetch.long_read) request->node = fetch.node;
   if (request->thread != nullptr) {
     request->id_on_thread = request->thread->StartFetch(std::move(fetch), loop_, done);
@@ -98,8 +98,9 @@ void Download::Start(Permit permit) {
   }
 }
 
-// The download outlives a fetch on another thread, and what that posts arrives before its result.
-FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> pieces, bool on_this_loop) {
+// The download and `asking` outlive a fetch on another thread, and what that posts arrives before its result.
+FetchRequest Download::RequestFor(const Request& asking, std::span<const Piece> pieces) {
+  const Permit& permit = asking.permit;
   FetchRequest request{.node = permit.node,
                        .version = options_.version,
                        .manifest = options_.manifest,
@@ -119,12 +120,12 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
                        .check_at = permit.check_at};
   // A relay passes each part on as it comes. After a chunk has been cut short, every byte that comes is kept.
   request.will_confirm = !options_.keep_residues && !cut_short_ && permit.distance <= kMaxDistanceToConfirm;
-  request.on_late = [this, id = permit.id, on_this_loop](const Progress& progress) {
-    if (on_this_loop) {
+  request.on_late = [this, &asking](const Progress& progress) {
+    if (asking.thread == nullptr) {
       filling_ = progress.filling;
       if (filling_ && loop_.Now() - progress.last_byte > kLongWait) last_long_wait_ = loop_.Now();
     }
-    const Decision decision = job_.OnTick(id, progress);
+    const Decision decision = job_.OnTick(asking.permit.id, progress);
     if (decision.stalled) {
       loop_.Post(lifetime_.Guard([this] {
         if (!ending_) observer_.OnStalled();
@@ -133,8 +134,9 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
     return decision;
   };
   if (options_.report_progress) {
-    request.on_verified = [this, begin = permit.chunk.begin, on_this_loop](uint64_t end) {
-      if (on_this_loop) return NoteVerified(begin, end);
+    request.on_verified = [this, &asking](uint64_t end) {
+      const uint64_t begin = asking.permit.chunk.begin;
+      if (asking.thread == nullptr) return NoteVerified(begin, end);
       loop_.Post([this, begin, end] { NoteVerified(begin, end); });
     };
   }

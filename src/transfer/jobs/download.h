@@ -2,7 +2,6 @@
 // the scheduler's orders with one Fetch for each chunk. Reads, relay fills and repairs are all Downloads.
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "base/lifetime.h"
@@ -96,11 +95,11 @@ class Download {
     uint64_t id_on_thread = 0;
     std::string node = {};  // In a long read.
   };
-  using Requests = std::list<Request>;
+  using Requests = RecycledList<Request>;
 
   void Obey(Dispatcher::Orders orders);
   void Start(Permit permit);
-  FetchRequest RequestFor(const Permit& permit, std::span<const Piece> pieces, bool on_this_loop);
+  FetchRequest RequestFor(const Request& asking, std::span<const Piece> pieces);
   void Fetched(Requests::iterator request, const FetchResult& result);
   void NoteVerified(uint64_t begin, uint64_t end);
   void WatchForIdleness(Duration idle = 0s);

@@ -67,7 +67,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
     : loop_(pool.loop()),
       request_(std::move(request)),
       done_(std::move(done)),
-      contact_(pool, request_.node),
+      contact_(pool, std::move(request_.node)),
       chunk_({.manifest = *request_.manifest,
               .pieces = request_.pieces,
               .memory = {loop_, request_.access, request_.deadline, request_.call_bytes},

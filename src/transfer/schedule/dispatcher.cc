@@ -33,16 +33,22 @@ Decision Dispatcher::Job::OnTick(uint64_t permit, const Progress& progress) {
   return decision;
 }
 
+void Dispatcher::Job::Post(Orders orders) {
+  if (!for_posted_) for_posted_ = std::make_shared<std::function<void(Orders)>>(on_orders_);
+  loop_.Post([of_job = std::weak_ptr(for_posted_), orders = std::move(orders)] {
+    if (const auto on_orders = of_job.lock()) (*on_orders)(orders);
+  });
+}
+
 // It posts while it holds the lock, since that is what keeps the other jobs from being destroyed.
 Dispatcher::Orders Dispatcher::Deliver(const Job* caller) {
   Orders own;
   for (Scheduler::Order& order : scheduler_.orders()) {
-    const Job* job = static_cast<const Job*>(order.job->owner);
+    Job* job = static_cast<Job*>(order.job->owner);
     Orders other;
     Orders& orders = job == caller ? own : other;
     orders.permits.push_back(std::move(order.permit));
-    if (job != caller)
-      job->loop_.Post([on_orders = job->on_orders_, other = std::move(other)] { on_orders(other); });
+    if (job != caller) job->Post(std::move(other));
   }
   scheduler_.orders().clear();
   if (caller != nullptr) {

@@ -24,7 +24,7 @@ class Dispatcher {
   // that it led to for this job, and those that other jobs' calls lead to are posted to `loop`.
   class Job {
    public:
-    // `on_orders` must be harmless once the job is gone.
+    // `on_orders` may destroy the job, and is not called after that.
     Job(Dispatcher& dispatcher, const JobSpec& spec, io::Loop& loop, std::function<void(Orders)> on_orders);
     Job(const Job&) = delete;
     ~Job();
@@ -37,9 +37,13 @@ class Dispatcher {
    private:
     friend class Dispatcher;
 
+    void Post(Orders orders);
+
     Dispatcher& dispatcher_;
     io::Loop& loop_;
     const std::function<void(Orders)> on_orders_;
+    // A copy, for as long as the job lasts, once orders have been posted. Most jobs get none.
+    std::shared_ptr<std::function<void(Orders)>> for_posted_;
     Scheduler::Job state_;
   };
 
