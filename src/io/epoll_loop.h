@@ -24,6 +24,8 @@ class EpollLoop final : public Loop {
   NameResolver& names() { return names_; }
   // Those that ConnectLocally reached, but whose host names turned out to be other hosts'.
   std::set<std::string>& distant_addresses() { return distant_addresses_; }
+  // Nearly every ConnectLocally finds nobody, and leaves its socket here for the next.
+  Descriptor& unconnected_socket() { return unconnected_socket_; }
   // For the endpoints of names that have several.
   std::map<std::string, Time>& last_connected() { return last_connected_; }
 
@@ -55,6 +57,7 @@ class EpollLoop final : public Loop {
   KernelCopier copier_;
   NameResolver names_{*this};
   std::set<std::string> distant_addresses_;
+  Descriptor unconnected_socket_;
   std::map<std::string, Time> last_connected_;
   std::atomic<bool> stopped_ = false;
 

@@ -14,7 +14,7 @@
 #include <ctime>
 #include <map>
 #include <mutex>
-#include <set>
+#include <vector>
 
 #include "base/check.h"
 
@@ -37,7 +37,7 @@ thread_local bool exiting = false;
 
 // It is never destroyed, since threads use it during the exit.
 struct Private {
-  std::set<int> descriptors;
+  std::vector<bool> descriptors;  // By number.
   std::map<std::byte*, size_t> ranges;
 };
 std::mutex private_mutex;
@@ -69,8 +69,9 @@ void AfterFork() {
 
 void AfterForkInChild() {
   const int null = open("/dev/null", O_RDWR | O_CLOEXEC);
-  for (const int descriptor : private_to_process->descriptors) {
-    if (dup3(null, descriptor, O_CLOEXEC) < 0) close(descriptor);
+  for (int descriptor = 0; descriptor < std::ssize(private_to_process->descriptors); ++descriptor) {
+    if (private_to_process->descriptors[descriptor] && dup3(null, descriptor, O_CLOEXEC) < 0)
+      close(descriptor);
   }
   close(null);
   for (const auto& [address, bytes] : private_to_process->ranges)
@@ -128,12 +129,15 @@ bool FrozenByThisThread() { return exiting; }
 
 void HideFromChildren(int descriptor) {
   const std::lock_guard lock(private_mutex);
-  private_to_process->descriptors.insert(descriptor);
+  std::vector<bool>& hidden = private_to_process->descriptors;
+  if (descriptor >= std::ssize(hidden)) hidden.resize(descriptor + 1);
+  hidden[descriptor] = true;
 }
 
 void StopHidingFromChildren(int descriptor) {
   const std::lock_guard lock(private_mutex);
-  private_to_process->descriptors.erase(descriptor);
+  std::vector<bool>& hidden = private_to_process->descriptors;
+  if (descriptor < std::ssize(hidden)) hidden[descriptor] = false;
 }
 
 void ReserveInChildren(Buffer range) {

@@ -186,9 +186,11 @@ class UnixStream final : public SocketStream {
 
 std::unique_ptr<Stream> ConnectToUnixSocket(EpollLoop& loop, const std::string& address) {
   if (loop.distant_addresses().contains(address)) return nullptr;
-  Descriptor made = NewUnixSocket();
+  Descriptor& unconnected = loop.unconnected_socket();
+  if (!unconnected) unconnected = NewUnixSocket();
   const SocketName name(address);
-  if (!made || connect(made.number(), name.data(), name.size()) != 0) return nullptr;
+  if (!unconnected || connect(unconnected.number(), name.data(), name.size()) != 0) return nullptr;
+  Descriptor made = std::move(unconnected);
   const std::optional<Endpoint> numeric = Endpoint::Parse(address);
   // Any process may take any free name. Without this check, one could stand in for the nodes of other hosts.
   if (numeric && (!numeric->IsOfThisHost() || IsUsurped(made, *numeric))) return nullptr;

@@ -7,6 +7,7 @@
 
 #include "access/token.h"
 #include "base/crc.h"
+#include "base/recycling.h"
 
 namespace rangewell::wire {
 namespace {
@@ -72,7 +73,7 @@ bool HandshakeStream::Flush() {
 io::Moved HandshakeStream::Write(std::span<const iovec> from) {
   if (!Open()) return {.closed = failed()};
   if (all_said()) return inner().Write(from);
-  std::vector<iovec> buffers{{unsaid_.data(), unsaid_.size()}};
+  RecycledVector<iovec> buffers{{unsaid_.data(), unsaid_.size()}};
   from = from.first(std::min(from.size(), kMaxBuffers - 1));
   buffers.insert(buffers.end(), from.begin(), from.end());
   const io::Moved moved = inner().Write(buffers);
