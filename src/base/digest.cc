@@ -1,18 +1,20 @@
 #include "base/digest.h"
 
-#include <openssl/evp.h>
+// Through EVP, a short digest takes three times as long in a thread that has just been woken. Every lookup
+// makes one.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 #include <array>
-
-#include "base/check.h"
 
 namespace rangewell {
 
 std::string DigestOf(std::string_view bytes) {
-  // Fetched once: OpenSSL otherwise looks the algorithm up, under a lock, on every call.
-  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  RW_CHECK(EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, sha256, nullptr) == 1);
+  SHA256_CTX state;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256_Init(&state);
+  SHA256_Update(&state, bytes.data(), bytes.size());
+  SHA256_Final(digest.data(), &state);
   return {reinterpret_cast<const char*>(digest.data()), 16};
 }
 
