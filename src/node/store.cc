@@ -221,10 +221,9 @@ Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
-  if (first && !report_due_ &&
-      (replica == nullptr || replica->RecentReads(hooks_.now()) >= kFrequentFromReads)) {
-    report_due_ = true;
-    hooks_.on_frequent_read();
+  if (first && (replica == nullptr || replica->RecentReads(hooks_.now()) >= kFrequentFromReads)) {
+    if (replica != nullptr) often_read_.insert(version);
+    if (!std::exchange(report_due_, true)) hooks_.on_frequent_read();
   }
   if (replica == nullptr) return {};
   if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read, deadline);
@@ -254,19 +253,25 @@ void Store::CountHits(std::string_view key, const Version& version, uint32_t hit
   if (hits > 0) namespaces_.CountHits(key, version, hits);
 }
 
-std::vector<Usage> Store::TakeUsage() {
+std::vector<Usage> Store::TakeUsage() { return TakeUsage(/*all=*/true); }
+
+std::vector<Usage> Store::TakeFrequentUsage() { return TakeUsage(/*all=*/false); }
+
+std::vector<Usage> Store::TakeUsage(bool all) {
   std::vector<Usage> usage;
   for (const auto& [relay, reads] : relays_.TakeReads())
     usage.push_back({relay->options().key, relay->options().version, reads});
   std::unique_lock lock(mutex_);
   for (const Usage& relay : usage) CountHits(relay.key, relay.version, relay.reads);
-  pages_since_report_ = 0;
+  if (all) pages_since_report_ = 0;
   report_due_ = false;
-  const std::vector<Version> versions = std::exchange(unreported_, {});
+  const std::vector<Version> versions =
+      all ? std::exchange(unreported_, {}) : std::vector(often_read_.begin(), often_read_.end());
+  often_read_.clear();
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
     Replica* replica = FindPublished(versions[i]);
-    if (replica == nullptr) continue;
+    if (replica == nullptr || replica->unreported_reads == 0) continue;
     if (disk_) disk_->tier().NoteUse(*replica);  // A read in memory leaves that until now.
     CountHits(replica->key(), versions[i], replica->unreported_reads);
     usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),

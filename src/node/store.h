@@ -134,8 +134,7 @@ class Store {
     std::function<void()> on_earlier_expiry = [] {};  // SweepExpired may be due sooner than it said.
     std::function<void(uint64_t mark)> on_quota_step = [](uint64_t) {};  // See Trim.
     std::function<void()> on_stale_lease = [] {};                        // See IsInTouch.
-    std::function<void()> on_frequent_read = [] {
-    };  // Uses should soon be exchanged. Once for each TakeUsage.
+    std::function<void()> on_frequent_read = [] {};  // TakeFrequentUsage is soon due. Once for each taking.
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -204,6 +203,7 @@ class Store {
 
   // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
   std::vector<Usage> TakeUsage();
+  std::vector<Usage> TakeFrequentUsage();  // Only that of relays, and of what is often read.
   void NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
   void NoteUsesHeardUntil(Time when) { uses_heard_until_ = when; }  // From every owner.
 
@@ -376,6 +376,7 @@ class Store {
   storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
                                                Kind kind = Kind::kAny);
   void AskForUsesIfFresh(const Replica* victim);
+  std::vector<Usage> TakeUsage(bool all);
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
   bool WithinAllowance(size_t extra = 0);
 
@@ -438,7 +439,8 @@ class Store {
   std::atomic<bool> adopting_ = false;
   bool surrendered_ = false;
   std::atomic<uint64_t> drains_begun_ = 0;
-  std::vector<Version> unreported_;  // Those with unreported reads.
+  std::vector<Version> unreported_;  // Those that have had unreported reads since the last TakeUsage.
+  std::set<Version> often_read_;     // Those of them whose reads are urgent.
   size_t pages_since_report_ = 0;
   bool report_due_ = false;
   Time uses_asked_at_ = kLongAgo;  // For a victim's sake.

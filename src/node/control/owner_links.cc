@@ -720,10 +720,11 @@ std::vector<OwnerLinks::Link*> OwnerLinks::SendLosses() {
 // If the key's owner is silent, any other server can pass a use on to the rest of the replica set.
 void OwnerLinks::ReportUsesSoon() {
   if (!uses_timer_->pending())
-    uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { ReportUses(); });
+    uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { ReportUses(/*all=*/false); });
 }
 
-void OwnerLinks::ReportUses() {
+// Every owner that is sent a report answers with the uses that this node has missed.
+void OwnerLinks::ReportUses(bool all) {
   uses_timer_->Cancel();
   const auto answers = [&](const Link& link) {
     return link.channel->last_heard() > loop_.Now() - kAnswerOverdueAfter;
@@ -732,7 +733,7 @@ void OwnerLinks::ReportUses() {
   const Link* detour = nullptr;
   for (const auto& [address, link] : links_) {
     if (!link.answered || !link.channel) continue;
-    if (!link.heartbeat.shards().empty()) reports[address].mutable_uses();
+    if (all && !link.heartbeat.shards().empty()) reports[address].mutable_uses();
     if (link.heartbeat.clock_ns() != 0 && answers(link)) detour = &link;
   }
   const auto add = [&](const Link& link, const Usage& usage, Incarnation holder) {
@@ -744,7 +745,7 @@ void OwnerLinks::ReportUses() {
     use.set_reads(usage.reads);
     use.set_for_holder(holder);
   };
-  for (const Usage& usage : store_.TakeUsage()) {
+  for (const Usage& usage : all ? store_.TakeUsage() : store_.TakeFrequentUsage()) {
     const Link* owner = LinkFor(usage.key);
     if (owner != nullptr) add(*owner, usage, 0);
     if (detour == nullptr || (owner != nullptr && answers(*owner))) continue;

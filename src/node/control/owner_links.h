@@ -44,7 +44,7 @@ class OwnerLinks {
   void ReportLosses() { SendLosses(); }
   void SweepExpired();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
-  void ReportUses();
+  void ReportUses(bool all = true);  // Or only the frequent ones, to their owners.
   void ReportUsesSoon();
   void RenewLeases();  // Without waiting for the next heartbeat.
   RelayPuller& relay_puller() { return relay_puller_; }

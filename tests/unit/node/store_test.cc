@@ -49,6 +49,23 @@ class StoreTest : public testing::Test {
   std::optional<Store> store_;
 };
 
+TEST_F(StoreTest, OnlyFrequentReadsAreReportedEarlyAndEachReadOnce) {
+  Start(16 * kMiB);
+  ASSERT_TRUE(Put(1, kKiB) && Put(2, kKiB));
+  using Reads = std::vector<std::pair<std::string, uint32_t>>;
+  const auto reads_in = [](const std::vector<Usage>& usage) {
+    Reads reads;
+    for (const Usage& use : usage) reads.emplace_back(use.key, use.reads);
+    return reads;
+  };
+  for (const uint64_t number : {1, 2, 2, 2}) store_->Open(VersionFor(number), Store::kRead);
+  EXPECT_EQ(reads_in(store_->TakeFrequentUsage()), (Reads{{KeyFor(2), 3}}));
+  EXPECT_EQ(reads_in(store_->TakeFrequentUsage()), Reads());
+  store_->Open(VersionFor(2), Store::kRead);
+  EXPECT_EQ(reads_in(store_->TakeUsage()), (Reads{{KeyFor(1), 1}, {KeyFor(2), 1}}));
+  EXPECT_EQ(reads_in(store_->TakeFrequentUsage()), Reads());
+}
+
 TEST_F(StoreTest, AnObjectIsTheSameEachTimeItIsOpened) {
   Start(16 * kMiB);
   const std::vector<uint64_t> sizes = {0, 1, 255, 256, 257, 4096, 4097, 64 * kKiB, 64 * kKiB + 1};
