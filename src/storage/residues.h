@@ -36,6 +36,7 @@ uint32_t Fold(const Marked& bytes, uint32_t state, uint64_t begin, uint64_t end)
 template <typename Marked>
 class ResiduesOf {
  public:
+  // NOLINTNEXTLINE(modernize-pass-by-value): it is a reference, or no more than a few.
   explicit ResiduesOf(Marked object) : object_(object) {}
 
   // The result means something if the span needs a residue.
