@@ -43,11 +43,15 @@ Report Row(const std::string& phase, std::vector<Finish> finishes, double length
 std::vector<Finish> Fill(const Record& record) {
   const Workload& workload = record.workload;
   std::vector<Finish> clients(workload.clients);
-  const auto outcomes = std::span(record.outcomes).first(workload.SetUpCount());
-  const double began = std::ranges::min(outcomes, {}, &Outcome::start).start;
-  for (OpId id = 0; id < outcomes.size(); ++id) {
+  // In a record that lacks a share, they are not simply the first.
+  std::vector<OpId> set_up;
+  double began = kForever;
+  for (OpId id = 0; id < workload.ops.size(); ++id) {
+    if (workload.ops[id].set_up()) set_up.push_back(id), began = std::min(began, record.outcomes[id].start);
+  }
+  for (const OpId id : set_up) {
     Finish& client = clients[workload.ops[id].client];
-    client.seconds = std::max(client.seconds, std::min(outcomes[id].end, workload.end) - began);
+    client.seconds = std::max(client.seconds, std::min(record.outcomes[id].end, workload.end) - began);
     client.work += static_cast<double>(workload.ops[id].bytes);
   }
   return clients;
@@ -119,7 +123,7 @@ void AddRunPhases(const Findings& findings, Report& report) {
     for (const double seconds : times) machines.push_back({.seconds = seconds, .work = 1});
     rows.push_back(Row(phase, std::move(machines)));
   }
-  if (workload.SetUpCount() > 0) rows.push_back(Row("fill", Fill(record)));
+  if (std::ranges::any_of(workload.ops, &Op::set_up)) rows.push_back(Row("fill", Fill(record)));
 
   std::vector<double> bounds = {0};
   for (const Fault& fault : workload.faults) {

@@ -58,3 +58,15 @@ def test_the_script_shows_each_roles_time(tmp_path: Path) -> None:
     cores = {cells[1].strip(): float(cells[2]) for cells in (line.split("|") for line in roles)}
     assert all(cores[role] > 0 for role in ("client", "node", "meta", "generator"))
     assert json.loads((tmp_path / "report.json").read_text())["reads"] == 4
+
+
+def test_the_fill_is_timed_without_the_calls_of_a_lost_share(tmp_path: Path) -> None:
+    puts = [put(f"k{i}", 20_000, client=i % 3) for i in range(9)]
+    work = write(tmp_path / "work", [header(), *puts, {"t": 0, "op": "read", "key": "k0"}])
+    finish(start("run", work, "--phases", "--record", tmp_path / "record", *PATIENT))
+    kept = [line for line in load(tmp_path / "record") if line.get("client") != 1]
+    made = [line for line in kept if line.get("op") == "put"]
+    report = finish(start("check", write(tmp_path / "kept", kept), "--some-lost", *PATIENT))
+    (fill,) = (row for row in report["run_phases"] if row["phase"] == "fill")
+    took = max(line["end"] for line in made) - min(line["start"] for line in made)
+    assert fill["last_s"] == pytest.approx(took, rel=0.01)
