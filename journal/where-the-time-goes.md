@@ -87,3 +87,105 @@ Written before any machine was borrowed.
 **When each host has a processor of its own, do the faults still collapse the pool, and what breaks first as the load grows?** On 32 cores all roles take their time from each other, so the collapse above may be only a shortage that no real pool has.
 And the lookups' tail may be the meta servers' own, or their wait for a processor. No run on one machine can tell these apart, and the doubt is about 600 nodes talking to 16 servers, so a smaller pool cannot either.
 [The last attempt](six-hundred-machines.md) had 487 hosts, and meta servers of two cores that were saturated.
+
+### The answer
+
+**We could have 483 hosts and not 600,** since no cluster of over 500 machines was offered. On them **the faults do not collapse the pool,** in any of six runs. They cost a burst of 3 to 6 s.
+**A p99 of 50 ms could not be shown:** at peak a bare echo between hosts had one of 54 to 61 ms.
+
+The build was `364b260d`, whose product is that of the table above. The machines were virtual, with AMD EPYC processors, and were held for 25 minutes, which was 226 core-hours with a rehearsal on nine.
+A host had one core and a link of 100 Mbit/s, and made 83 reads a second, or 40,250 in all. Each of 16 meta servers had four cores, and three of those machines also had etcd.
+Traffic went through tunnels on the same cores, **and what was neither Rangewell nor its generator took nearly five times as much processor time as Rangewell.** Speeds vary between runs, and processors by up to twice between machines. Each setting ran once, with seed 1.
+Every figure is in the [tables](../bench/results/time-483-hosts-364b260d.txt) and the [reports](../bench/results/time-483-hosts-364b260d.jsonl).
+
+| | Limit | No fault, 30 s | Five nodes and a meta server killed, 50 s | The same paused for good, 40 s |
+| --- | --- | --- | --- | --- |
+| **Steal, %:** the median host / the worst; the median meta server / the worst | | 10 / 64; 12 / 40 | 10 / 70; 16 / 50 | 10 / 64; 7 / 53 |
+| **How long it took** | | | | |
+| A read's p50, ms | 6.5 idle, 11 loaded | 20 | 22 | 21 |
+| Its p99 | 54 to 61 | 250 | 250 | 250 |
+| p50 / p99 on the 88 to 100 hosts with under 5% steal | 10 / 46 to 49 | 17 / 104 | 18 / 124 | 17 / 122 |
+| Failed reads: all hosts; those hosts | | 2.0%; 0.02% | 2.1%; 0.3% | 2.1%; 0.15% |
+| Wrong; late | | 0; 42 | 0; 87 | 0; 69 |
+| **A hit's phases, ms: typical / slowest 1%** | | | | |
+| The generator is late | | 0.58 / 6.4 | 0.62 / 5.1 | 0.64 / 5.4 |
+| Admission, and the scheduler's permit | | 0.06 / 0.4 | 0.07 / 0.3 | 0.07 / 0.5 |
+| Waiting for an I/O thread | | 0.23 / 4.8 | 0.24 / 3.9 | 0.24 / 3.7 |
+| **Lookup** | 0 | **5.3 / 76** | **6.3 / 89** | **5.4 / 77** |
+| Sending | | 0.29 / 1.6 | 0.30 / 1.4 | 0.31 / 1.6 |
+| Connecting | 0 | 0.40 / 10 | 0.43 / 8.9 | 0.46 / 11 |
+| **Waiting for the node** | 7.6 | **8.1 / 38** | **8.4 / 40** | **8.3 / 49** |
+| Bytes on the link | 3.7 | 3.4 / 13 | 3.6 / 12 | 3.6 / 16 |
+| Bytes wait for the I/O thread | | 0.79 / 7.0 | 0.82 / 5.6 | 0.81 / 6.1 |
+| Copying and checking | | 0.42 / 2.7 | 0.44 / 2.3 | 0.42 / 2.3 |
+| Reaching the caller's callback | | 0.06 / 0.3 | 0.07 / 0.2 | 0.07 / 0.3 |
+| All | | 19.7 / 161 | 21.2 / 168 | 20.3 / 172 |
+| **The run's phases, s: half / 90% / the last machine** | | | | |
+| A node is ready, from its launch | | 0.2 / 1.1 / 2.1 | 0.2 / 0.6 / 1.5 | 0.1 / 0.4 / 1.1 |
+| A meta server is, with nodes starting for 11 s of that | | 12 / 16 / 17 | 12 / 14 / 14 | 12 / 15 / 16 |
+| The fill, which is spread over 20 s (from the three such runs that lost no share) | 20 | 20.1 / 20.2 / 20.1 to 24.2 | | |
+| Lookups' p99 is over 100 ms, on hosts with little steal, from the fault | | | 0 to 6 | 0 to 5 |
+| A node's last repair, from the fault | | | 9.3 / 10.5 / 12.6 | 17.3 / 17.8 / 18.4 |
+| **Cores, and their % in computing / the network / waking / files** | | | | |
+| Clients | | 21: 56 / 25 / 11 / 0 | 22: 56 / 25 / 11 / 0 | 22: 56 / 26 / 10 / 0 |
+| Nodes | | 22: 58 / 25 / 9 / 0 | 23: 58 / 25 / 10 / 0 | 23: 59 / 25 / 10 / 0 |
+| Meta servers | | 5.8: 58 / 26 / 12 / 0 | 6.0: 59 / 25 / 12 / 0 | 6.0: 60 / 25 / 10 / 0 |
+| etcd | | 0.8: 59 / 11 / 21 / 5 | 0.8: 58 / 10 / 22 / 6 | 0.8: 59 / 10 / 21 / 5 |
+| The generator; all else, which we take to be mostly the tunnels | | 13; 238 | 13; 240 | 13; 241 |
+| The median host: idle / waiting for a disk, % | | 34 / 0 | 33 / 0 | 32 / 0 |
+| Meta servers' messages, thousands / MB: the median second; that with most | | 225 / 46; 244 / 49 | 227 / 42; **385 / 257** | 227 / 52; **417 / 218** |
+| **Why the slowest 1% of hits were slow** | | | | |
+| Waiting for others: their longest phase was the lookup; the node | | 64%; 21% | 68%; 21% | 57%; 29% |
+| They opened a connection (of all hits) | | 48% (14%) | 45% (13%) | 50% (14%) |
+| A fault: due within 10 s of one (of all hits) | | | 45% (20%) | 42% (25%) |
+| More work: their size, and their requests, over the mean | | 1.3, 1.6 | 1.2, 1.5 | 1.3, 1.8 |
+| A slower machine: on the worst tenth of the hosts | | 43% | 33% | 35% |
+| **Why reads failed:** refused as busy; on hosts with 20% steal or more, which were a sixth or so | | 97%; 80% | 85%; 66% | 92%; 71% |
+
+**The limit** is one round trip, and 46 KB at 100 Mbit/s, which take 3.7 ms. A bare echo's median was 2.8 ms in the run that left them most time, and 7.6 at peak. So a typical read took twice the loaded limit, and most of the excess is the lookup's own round trip.
+The hosts' recovery could not be timed at peak, since most of them had bad seconds with no fault. With small objects it could: half read well 3 s after the kills.
+In each of these three runs one generator's set-up ran past the start, so the figures are for 482 hosts.
+
+### Pushing it
+
+| Run | Reads/s a host | Steal: median host | p50, p99, ms | The same with under 5% steal | Failed | What broke first |
+| --- | --- | --- | --- | --- | --- | --- |
+| Half the load, with the kills | 40 | 7% | 14, 131 | 12, 74 | 0.47% | Stolen hosts refuse reads. After the kills the others' p99 goes from 55 to 178 ms |
+| 1.5 times the load | 125 | 16% | 37, 250 | 28, 152 | 6.4% | The hosts' processors: 20% idle, and an echo's p99 is 79 ms. Waiting for the node passes the lookup |
+| Four times the objects, a tenth the size, with the kills | 83 | 6% | 6.6, 85 | 5.8, 39 | 0.54% | Only stolen hosts. The kills take the others' p99 from 30 to 73 ms for 3 s |
+| Objects of that size at 2.4 times the load, with the kills | 200 | 8% | 13, 250 | 9.3, 137 | 5.5% | **The takeover.** For 4 s, 10 to 12% of reads fail, against 3 to 4% before, and lookups' p99 is the deadline. The busiest meta server's thread is 85% busy, from 57% |
+| A tenth of the nodes and a meta server die, and return after 15 s | 40 | 5% | 14, 158 | 12, 92 | 0.69% | Both the deaths and the return make a burst, of 344 and 280 MB/s. The p99 goes from 54 to 230 and 179 ms. Repairs had not ended at the return |
+| Keys by Zipf's law with exponent 1.3 | 40 | 4% | 0.7, 48 | 0.6, 34 | 0.03% | Nothing. We expected it to be harder, but 70% of the bytes came from the reader's own host |
+| The same with a quarter of the objects, so the hottest change every 20 s | 40 | 6% | 4.8, 83 | 2.7, 47 | 0.20% | Single seconds have a p99 of 135 to 218 ms, probably as a hot object is replaced |
+
+### What it shows
+
+1. **The collapse on 32 cores seems to need shared processors, but its cause is here too.** Two seconds after a meta server dies, the others' messages grow from 32 to 257 MB a second, with 66,000 heartbeats and 52,000 reports of shards. Lookups wait behind that, and it grows with the load until they time out.
+2. **The lookup is the tail here too,** and a quarter of the typical wait. 70% of reads make one. At peak its p99 is 79 ms from hosts whose echoes have 49. A meta server's thread is only 31 to 50% busy, but some of their machines lose 40 to 50% to steal, and each owns a sixteenth of all keys. We did not split lookups by server, so that cause is a guess.
+3. **A host that loses a fifth of its processor refuses 8% of its reads,** and those hosts make most of the failures.
+4. **A new object that is at once the hottest can be unreadable for 6 s.** In the run with the kills, one was asked for 700 times a second, which is 210 Mbit/s from two holders. From 33 to 38 s of the run, 3,418 of its 3,909 reads timed out, and seven of eight that we looked at had reconnected and asked again. Then relays took over.
+   Its put took 3.2 s. The holders' machines had almost no idle time, and lost about a quarter to steal. At first we blamed the repairs, which ran in the same seconds. It happened once, and the last run above did not make it so bad.
+5. **Reports of uses are 57,000 to 62,000 messages a second at every load,** so they follow the pairs of nodes and servers, and not the reads.
+
+**The checker failed every run.** No read got a wrong byte or a forbidden miss, in 12 million. But 715 calls were late, 17 to 140 in a run. We did not trace them, and the machines did stall.
+The run at 2.4 times the load also had four breaches of `kept`: a node shed a last replica 0.1 to 20 ms before another logged its repair.
+The clocks had been set 14 minutes earlier. Going by the puts that each of those pairs both stored, the second node's clock was by then 25 ms or more ahead, so the repair did come first. That rule of the checker takes no notice of `--skew-ms`, and we left it so.
+
+### Repeating it
+
+[bench/machines/](../bench/machines/README.md) has the parts. Each machine ran one script, which followed a timetable by the clock, so that no fault waited for a command to arrive.
+
+1. Set all clocks by one machine's, and again before each run.
+2. For each run, start a new pool, with the nodes spread over 10 s, and `watch.py --every 2 --profile 49` on every machine. Its echoes go to all hosts in turn.
+3. On each host run `kestrel --phases` with its share, a fill of 20 s, and 10 s of warm-up. The pushes add `--rate`, `--zipf`, or `--smallest-object 4KB` with smaller nodes. A generator needs 1 GB, and 2 GB for six million calls.
+4. Each victim's script sends its server SIGKILL or SIGSTOP, and notes the time for `--faults`. Each meta server's reads `/metrics/messages` once a second.
+5. Send the records and logs to one machine of eight cores. While the next run goes on, it runs `rangewell-bench merge --json` and `time_table.py show`.
+
+## What stands in the way
+
+| Obstacle | The measurement |
+| --- | --- |
+| What the pool does about one dead meta server | 250 to 290 MB of messages a second, on one machine and on 499. On 32 cores it never ends |
+| A lookup before most reads, at a server that also does that work | The longest phase in 93 to 100% of the slowest hits on one machine, and in 57 to 68% on many |
+| The cost of a read | 930 µs, against a limit of 210 to 240, where 32 cores allow 640 |
+| The machines that we can borrow | At most 500, on which a bare echo's p99 at peak is over the target |

@@ -64,7 +64,7 @@ def test_the_fill_is_timed_without_the_calls_of_a_lost_share(tmp_path: Path) -> 
     puts = [put(f"k{i}", 20_000, client=i % 3) for i in range(9)]
     work = write(tmp_path / "work", [header(), *puts, {"t": 0, "op": "read", "key": "k0"}])
     finish(start("run", work, "--phases", "--record", tmp_path / "record", *PATIENT))
-    kept = [line for line in load(tmp_path / "record") if line.get("client") != 1]
+    kept = [line for line in load(tmp_path / "record") if line.get("key") not in ("k1", "k4", "k7")]
     made = [line for line in kept if line.get("op") == "put"]
     report = finish(start("check", write(tmp_path / "kept", kept), "--some-lost", *PATIENT))
     (fill,) = (row for row in report["run_phases"] if row["phase"] == "fill")
