@@ -218,8 +218,10 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
   // The standby is asked only once the owner is overdue, and all that an owner could add is "miss".
   const bool probably_absent = search.fail_fast && answer.absent_from_mirror() && search.standby == nullptr;
   // A standby that is new has no mirror yet. One whose mirror is old asks the nodes, as a third server would.
-  if (&server != search.owner && !server.timed_out() && !answer.absent_from_mirror())
+  if (&server != search.owner && !server.timed_out() && !answer.absent_from_mirror()) {
     search.standby = std::exchange(search.former_standby, nullptr);
+    search.asked_third |= search.standby != nullptr;
+  }
   AskStandby(entry);
   if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.
   if (!search.owners_denial.ok()) return Settle(entry, Status(search.owners_denial));
@@ -232,8 +234,10 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
   router_.CheckForNewOwner(StableHash(entry.first), search.owner, [this, &entry](Router::NewOwner next) {
     if (next == Router::NewOwner::kFound) return StartRound(entry);
     if (next == Router::NewOwner::kExpected) return RetryLater(entry, "its owner cannot reach the ledger");
-    Settle(entry,
-           Status(Code::kUnavailable, "the pool's ledger has lost its quorum or is too slow to reach"));
+    const std::string reason = "the pool's ledger has lost its quorum or is too slow to reach";
+    // A third server asks the nodes, and has their answer only for the next round.
+    if (entry.second.asked_third) return Unavailable(entry, reason);
+    Settle(entry, Status(Code::kUnavailable, reason));
   });
 }
 

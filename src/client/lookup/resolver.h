@@ -69,6 +69,7 @@ class Resolver {
     wire::Caller* former_standby = nullptr;
     bool no_ledger = false;
     bool put_off = false;
+    bool asked_third = false;
     Status owners_denial;
     Time unavailable_since = kNever;
     Backoff backoff;

@@ -195,6 +195,20 @@ TEST(Admission, AnOverloadOfImpatientReadsMakesPutsGiveWayToo) {
   EXPECT_NEAR(puts, 150, 30);
 }
 
+TEST(Admission, LargeReadsGoOneAtATimeOnceSomeTimeOut) {
+  for (const bool all_served : {true, false}) {
+    Admission admission;
+    Time now;
+    for (int i = 0; i < 30; ++i) {
+      const auto alone = admission.Admit(50 * kMiB, 250ms, now);
+      ASSERT_TRUE(alone);
+      admission.Finished(*alone, /*served=*/all_served || i % 5 != 4, now += 100ms);
+    }
+    EXPECT_TRUE(admission.Admit(50 * kMiB, 250ms, now));
+    EXPECT_EQ(admission.Admit(50 * kMiB, 250ms, now).has_value(), all_served);
+  }
+}
+
 TEST(Admission, LookupsThatAllTimeOutGetNoPlacedReadRefused) {
   Queue queue;
   std::deque<Admission::Ticket> lookups;

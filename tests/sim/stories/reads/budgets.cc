@@ -87,6 +87,18 @@ TEST_P(Budgets, NoNodeIsAskedAboutAKeyWhileItsStandbyHasAMirror) {
   EXPECT_LE(lookups_at_nodes_, 0);
 }
 
+TEST_P(Budgets, ButAThirdServerAsksThemIfTheOtherTwoRestartWithoutTheLedger) {
+  Begin({.metas = 3, .shards = 1});
+  sim->RunFor(25s);  // Until the third has no index left from the start.
+  Put("k");
+  Read("absent", 1);
+  Program &owner = Owner("k"), &standby = Standby("k");
+  Cut(sim->ledger().place().id);
+  Restart(owner), Restart(standby);
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
 TEST_P(Budgets, ADeadServerIsDialledEverMoreRarely) {
   MissThroughAFailover();
   EXPECT_LT(lookups_to_the_dead_, 30u);
