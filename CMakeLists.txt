@@ -51,6 +51,19 @@ function(rangewell_library name)
   target_link_libraries(rangewell_${name} PUBLIC ${ARGN})
 endfunction()
 
+# `path` is under src/, without its ending. The description is for tests.
+function(rangewell_proto library path)
+  set(generated ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated})
+  file(GLOB imported ${PROJECT_SOURCE_DIR}/src/wire/*.proto)
+  add_custom_command(
+    OUTPUT ${generated}/${path}.pb.cc ${generated}/${path}.pb.h ${generated}/${path}.desc
+    COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} --include_imports
+            --descriptor_set_out ${generated}/${path}.desc ${path}.proto
+    DEPENDS ${PROJECT_SOURCE_DIR}/src/${path}.proto ${imported})
+  target_sources(rangewell_${library} PRIVATE ${generated}/${path}.pb.cc)
+endfunction()
+
 add_subdirectory(src/base)
 add_subdirectory(src/io)
 add_subdirectory(src/access)

@@ -1,14 +1,8 @@
-set(generated ${PROJECT_BINARY_DIR}/generated)
-file(MAKE_DIRECTORY ${generated})
-add_custom_command(
-  OUTPUT ${generated}/wire/messages.pb.cc ${generated}/wire/messages.pb.h ${generated}/wire/messages.desc
-  COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated}
-          --descriptor_set_out ${generated}/wire/messages.desc wire/messages.proto
-  DEPENDS messages.proto)
-
 rangewell_library(wire rangewell_access protobuf::libprotobuf-lite)
-target_sources(rangewell_wire PRIVATE ${generated}/wire/messages.pb.cc)
-target_include_directories(rangewell_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated}>)
+foreach(name common control messages)
+  rangewell_proto(wire wire/${name})
+endforeach()
+target_include_directories(rangewell_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/generated>)
 target_include_directories(rangewell_wire SYSTEM PRIVATE ${Boost_INCLUDE_DIRS})
 target_link_libraries(rangewell_wire PRIVATE absl::strings)
 

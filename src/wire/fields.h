@@ -38,9 +38,6 @@ inline void SetOrigin(PutOrigin* message, const Origin& origin) {
   message->set_expires_ms(origin.expires_ms);
 }
 
-// Tells the view from any other. Terms are random, and so far apart.
-inline uint64_t TagOf(const View& view) { return view.id().term() + view.id().index(); }
-
 inline std::string AdviceToForget(const std::vector<std::string>& servers) {
   std::string advice =
       "most of the nodes have fallen silent together with a meta server, and may still be serving reads. If "

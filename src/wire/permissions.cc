@@ -4,11 +4,11 @@
 
 #include "base/limits.h"
 #include "wire/fields.h"
+#include "wire/pool_mark.h"
 
 namespace rangewell::wire {
 namespace {
 
-using access::Grant;
 using access::Right;
 
 // --- Limits
@@ -66,23 +66,16 @@ constexpr FieldLimit kForget[] = {Address(Forget::kAddressFieldNumber)};
 constexpr FieldLimit kQuotaCall[] = {Bytes(QuotaCall::kNameSpaceFieldNumber, kMaxNamespaceBytes)};
 constexpr FieldLimit kQuotaUses[] = {Repeated(kMaxQuotas, Nested(QuotaUses::kUsesFieldNumber))};
 
-constexpr size_t kMaxViews = 4096;
-constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
-constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
-                                Repeated(2, Nested(View::kServersFieldNumber, kServer))};
-constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
-                                Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView)),
-                                Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
+constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
                                 Repeated(64, Nested(Mark::kGapsFieldNumber))};
+constexpr FieldLimit kPoolMark[] = {Nested(PoolMark::kPositionFieldNumber),
+                                    Repeated(kTermsInAMark, Nested(PoolMark::kHistoryFieldNumber))};
 constexpr FieldLimit kShardReport[] = {
     Nested(ShardReport::kMarkFieldNumber, kMark), Nested(ShardReport::kSyncedFieldNumber),
     Nested(ShardReport::kMemorySyncedFieldNumber), Nested(ShardReport::kLabelFieldNumber)};
 constexpr FieldLimit kShardReports[] = {
     Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
-constexpr FieldLimit kVote[] = {Bytes(Vote::kViewsFieldNumber, sizeof(uint64_t) * kMaxShards)};
-constexpr FieldLimit kAnnounced[] = {Nested(Announcement::Shard::kViewFieldNumber, kView)};
-constexpr FieldLimit kAnnouncement[] = {
-    Repeated(kMaxShards, Nested(Announcement::kShardsFieldNumber, kAnnounced))};
+constexpr FieldLimit kVote[] = {Nested(Vote::kMarkFieldNumber)};
 constexpr FieldLimit kOrigin[] = {Nested(PutOrigin::kStampFieldNumber)};
 
 constexpr FieldLimit kHot[] = {Key(NodeHeartbeat::Hot::kKeyFieldNumber),
@@ -97,11 +90,13 @@ constexpr FieldLimit kRolledShard[] = {Nested(NodeRoll::Shard::kMarkFieldNumber,
                                        Nested(NodeRoll::Shard::kSyncedFieldNumber)};
 constexpr FieldLimit kNodeRoll[] = {
     Nested(NodeRoll::kMemoryFieldNumber, kStock),
+    Nested(NodeRoll::kMarkFieldNumber, kPoolMark),
     Repeated(kMaxShards, Nested(NodeRoll::kShardsFieldNumber, kRolledShard)),
     Repeated(kMaxItemsPerReport, Nested(NodeRoll::kDrivesFieldNumber, kStock)),
     Nested(NodeRoll::kQuotasFieldNumber, kQuotas)};
 constexpr FieldLimit kNodeHeartbeat[] = {
     Nested(NodeHeartbeat::kGenerationFieldNumber),
+    Nested(NodeHeartbeat::kMarkFieldNumber),
     Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kApartFieldNumber, kStock)),
     Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kNameSpacesFieldNumber, kFigures)),
     Nested(NodeHeartbeat::kMemoryTierFieldNumber),
@@ -141,15 +136,15 @@ constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMax
 
 // --- Scopes
 
-bool MayRead(const Grant& grant, const VersionId& version) { return grant.AllowsReading(VersionOf(version)); }
-bool MayRead(const Grant& grant, const std::string& key) { return grant.Allows(Right::kRead, key); }
-bool MayWrite(const Grant& grant, const std::string& key) { return grant.Allows(Right::kWrite, key); }
-bool MayCreate(const Grant& grant, const auto& object) {
+bool MayRead(const access::Grant& grant, const VersionId& version) { return grant.AllowsReading(VersionOf(version)); }
+bool MayRead(const access::Grant& grant, const std::string& key) { return grant.Allows(Right::kRead, key); }
+bool MayWrite(const access::Grant& grant, const std::string& key) { return grant.Allows(Right::kWrite, key); }
+bool MayCreate(const access::Grant& grant, const auto& object) {
   return grant.AllowsCreating(object.key(), VersionOf(object.version()));
 }
 
 // For a message that names no key or version, or that needs a right which is not bound to namespaces.
-bool Unscoped(const Grant&, const Message&) { return true; }
+bool Unscoped(const access::Grant&, const Message&) { return true; }
 
 }  // namespace
 
@@ -157,7 +152,7 @@ bool Unscoped(const Grant&, const Message&) { return true; }
 #define RW_RULE(right, fields, in_scope)                                                              \
   {                                                                                                   \
     static constexpr Rule kRule(right, fields,                                                        \
-                                [](const Grant& grant, const Message& message) { return in_scope; }); \
+                                [](const access::Grant& grant, const Message& message) { return in_scope; }); \
     return &kRule;                                                                                    \
   }
 
@@ -232,7 +227,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kVote:
       RW_RULE(Right::kServer, kVote, Unscoped(grant, message))
     case Message::kAnnouncement:
-      RW_RULE(Right::kServer, kAnnouncement, Unscoped(grant, message))
+      RW_RULE(Right::kServer, {}, Unscoped(grant, message))
     case Message::kInventory:
       RW_RULE(Right::kServer, kInventory, Unscoped(grant, message))
     case Message::kLosses:

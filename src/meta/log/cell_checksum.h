@@ -6,7 +6,7 @@
 #include <string>
 
 #include "ledger/ledger.h"
-#include "wire/messages.pb.h"
+#include "meta/log/stored.pb.h"
 
 namespace rangewell::meta {
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "meta/log/log_writer.h"
+#include "meta/log/stored.pb.h"
 #include "meta/roster.h"
 
 namespace rangewell::meta {

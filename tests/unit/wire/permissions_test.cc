@@ -36,8 +36,8 @@ TEST(Permissions, EveryFieldOfEveryRequestHasALimit) {
   google::protobuf::FileDescriptorSet files;
   ASSERT_TRUE(files.ParseFromIstream(&file));
   google::protobuf::DescriptorPool pool;
-  const auto& types =
-      *pool.BuildFile(files.file(0))->FindMessageTypeByName("Message")->FindOneofByName("body");
+  for (const auto& each : files.file()) ASSERT_NE(pool.BuildFile(each), nullptr);
+  const auto& types = *pool.FindMessageTypeByName("rangewell.wire.Message")->FindOneofByName("body");
   for (int i = 0; i < types.field_count(); ++i) {
     const Rule* rule = RuleFor(static_cast<Message::BodyCase>(types.field(i)->number()));
     if (rule != nullptr)
