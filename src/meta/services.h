@@ -7,12 +7,11 @@
 #include "meta/index/standby.h"
 #include "meta/log/log_reader.h"
 #include "meta/log/log_writer.h"
-#include "meta/ownership/announcer.h"
 #include "meta/ownership/membership.h"
-#include "meta/ownership/polls.h"
 #include "meta/repair/repair_queue.h"
 #include "meta/roster.h"
 #include "meta/stats.h"
+#include "meta/views/grants.h"
 #include "wire/fair_queue.h"
 
 namespace rangewell::meta {
@@ -23,6 +22,7 @@ struct Services {
   ledger::Ledger& ledger;
   Membership& membership;
   Roster& roster;
+  Grants& grants;
   Stats& stats;
   std::function<void(NodeId)> heartbeat_soon;  // The shards have news for that node.
   Feed feed;
@@ -31,11 +31,10 @@ struct Services {
   NodeLists lists{loop, roster, writer};
   LogReader reader{loop, ledger, membership, lists};
   Standby standby{loop, credentials, membership, roster};
-  Polls polls{loop, roster};
-  Announcer announcer{loop, credentials, membership};
   uint32_t default_replicas = 0;  // These two follow the map.
   bool shedding = false;
   uint32_t last_attachment = 0;
+  uint64_t entries_landed = 0;  // In any shard's log.
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   BegunPuts begun_puts{};

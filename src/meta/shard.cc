@@ -18,7 +18,8 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
 }  // namespace
 
 Shard::Shard(Services& services, uint32_t index, uint64_t least_epoch)
-    : services_(services), tenure_(services, index, least_epoch, [this] { ReviewAll(); }) {}
+    : services_(services),
+      tenure_(services, index, least_epoch, [this](const Places::Moves&) { ReviewAll(); }) {}
 
 bool Shard::HeardFromAllNodes() { return open() && tenure_.attachments().AllAre(Attachment::kSynced); }
 
@@ -29,10 +30,21 @@ void Shard::ReviewAll() {
   retirements_.AdvanceAll();
 }
 
+void Shard::FollowViews() {
+  tenure_.FollowViews();
+  retirements_.AdvanceAllIn(0s);
+}
+
+bool Shard::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) {
+  const Attachment::State before = tenure_.attachments().StateOf(node.id);
+  const bool more = tenure_.FillHeartbeat(node, heartbeat);
+  if (tenure_.attachments().StateOf(node.id) != before) retirements_.AdvanceAllIn(0s);  // It may take orders.
+  return more;
+}
+
 bool Shard::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
-  const bool was_reached = open() && catalog_.TakesPuts(node.id);
   if (!tenure_.TakeReport(node, report)) return false;
-  if (open() && !was_reached && catalog_.TakesPuts(node.id)) retirements_.AdvanceAll();
+  if (report.kind() == wire::ShardReport::LAPSED) ReviewAll();
   return true;
 }
 
@@ -87,7 +99,7 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   if (entry != nullptr && entry->phase == Entry::kRetiring)
     return Refuse(placement, wire::UNAVAILABLE, "it is being removed");
   if (services_.loop.Now() < catalog_.taken_over() + kHeartbeatInterval || !HeardFromAllNodes() ||
-      services_.roster.young() || tenure_.views().place_of_unnamed() == Views::kMember) {
+      services_.roster.young() || tenure_.places().place_of_nameless() == Places::kMember) {
     return Refuse(placement, wire::RETRY, "nodes that may hold it have not yet reported to its new owner");
   }
   Refuse(placement, wire::UNAVAILABLE, "no node that may hold it has been heard from");

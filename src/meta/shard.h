@@ -61,7 +61,10 @@ class Shard {
   }
   wire::Message List(const wire::List& list) { return ListObjects(catalog_, list); }
 
-  [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);  // As in Tenure.
+  // These three are as in Tenure.
+  void FollowViews();
+  bool FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat);
+  [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   // These two are called only while the node is listing what it holds.
   void TakeItem(NodeId node, const wire::Inventory::Item& item) { reports_.TakeItem(node, item); }
   void EndInventory(NodeId node);

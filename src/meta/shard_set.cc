@@ -36,7 +36,7 @@ constexpr size_t kMaxCensusWaiters = 8;
 }  // namespace
 
 ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
-                   Membership& membership, Roster& roster, Stats& stats,
+                   Membership& membership, Roster& roster, Grants& grants, Stats& stats,
                    std::function<void(NodeId)> heartbeat_soon)
     : loop_(loop),
       membership_(membership),
@@ -45,6 +45,7 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                 ledger,
                 membership,
                 roster,
+                grants,
                 stats,
                 std::move(heartbeat_soon),
                 Feed(loop, roster,
@@ -63,7 +64,6 @@ void ShardSet::FollowMap() {
     services_.lists.ForgetAll();
     sweeper_.emplace(loop_, services_.ledger, membership_, services_.lists, services_.writer);
   }
-  services_.polls.FollowGeneration(map.generation());
   // During a lapse, the ledger may have gone back.
   const bool lapsed =
       membership_.confirmed() &&
@@ -92,6 +92,41 @@ void ShardSet::FollowMap() {
   HandOverUnwanted();
 }
 
+void ShardSet::FollowViews() {
+  ForEach([](Shard& shard) { shard.FollowViews(); });
+  for (NodeInfo& node : services_.roster.nodes()) {
+    if (node.stuck) NoteIfStuck(node);
+  }
+}
+
+// It holds up a shard for as long as it may be current there, so its stay must end. In the next it is not.
+void ShardSet::NoteIfStuck(NodeInfo& node) const {
+  node.stuck = false;
+  ForEach([&](Shard& shard) {
+    node.stuck |= shard.tenure().attachments().IsStuck(node.id) &&
+                  shard.tenure().places().PlaceOf(node.id) == Places::kMember;
+  });
+}
+
+void ShardSet::NodeDown(NodeId node) {
+  ForEach([node](Shard& shard) { shard.NodeDown(node); });
+  NoteIfStuck(services_.roster[node]);
+}
+
+bool ShardSet::HasSynced(NodeId node) const {
+  return std::ranges::all_of(slots_, [&](const Slot& slot) {
+    return !slot.owned ||
+           (slot.shard && slot.shard->tenure().attachments().StateOf(node) == Attachment::kSynced);
+  });
+}
+
+bool ShardSet::Costs(NodeId node) const {
+  return std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.shard && slot.shard->open() && !slot.shard->tenure().index()->Knows(node) &&
+           slot.shard->tenure().places().PlaceOf(node) != Places::kStranger;
+  });
+}
+
 void ShardSet::StartEpochs() {
   if (!membership_.confirmed()) return;
   Time next = kNever;
@@ -114,6 +149,7 @@ void ShardSet::EndEpoch(uint32_t index) {
   // Its nodes refuse any other owner until they hear of this.
   for (const NodeInfo& node : services_.roster.nodes()) {
     if (node.up()) services_.heartbeat_soon(node.id);
+    if (node.stuck) NoteIfStuck(services_.roster[node.id]);
   }
   if (const auto& own = shard->tenure().index()) services_.standby.Keep(index, own);
   slots_[index].least_epoch = std::max(slots_[index].least_epoch, shard->tenure().epoch() + 1);
@@ -155,9 +191,6 @@ void ShardSet::HandOverUnwanted() {
           [this, index, assignment = slots_[index].assignment] { membership_.Release(index, assignment); });
     }
   }
-  // Its departure from the map will tell later owners that it renews no more leases.
-  if (membership_.leaving() && std::ranges::none_of(slots_, &Slot::owned))
-    services_.polls.StopBefore(UINT32_MAX);
 }
 
 // Or has been waited for long enough.
@@ -174,13 +207,8 @@ bool ShardSet::HeirIsReady(const Slot& slot, const wire::Member* heir) {
   const bool may_wait = !membership_.leaving() && !membership_.cut_off();
   if (!ready && waited < (may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir)) return false;
 
-  // Each owner waits out a silent member's lease anew, which an heir that keeps crashing would never finish.
-  const auto silent_member = [&](const NodeInfo& node) {
-    return !node.up() && shard.tenure().views().PlaceOf(node.id) == Views::kMember;
-  };
   const bool backlogged = slot.assignment > 1 && loop_.Now() < shard.last_inventory() + kServeBeforeHandover;
-  return !may_wait || waited >= kSilenceLimit + kLeaseWait ||
-         (!backlogged && std::ranges::none_of(services_.roster.nodes(), silent_member));
+  return !may_wait || !backlogged || waited >= kSilenceLimit + kLeaseWait;
 }
 
 // Says whether it can now be given up.
@@ -258,11 +286,13 @@ void ShardSet::ContinueCensuses(size_t shards_left, Duration worked) {
   for (const io::Callback& done : std::exchange(census_waiters_, {})) done();
 }
 
-void ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {
+bool ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {
+  bool more = false;
   ForEach([&](Shard& shard) {
     heartbeat.add_shards(shard.tenure().shard());
-    if (heartbeat.confirmed_for_us() > 0) shard.tenure().FillHeartbeat(node, heartbeat);
+    more |= heartbeat.confirmed_for_us() == 0 || shard.FillHeartbeat(node, heartbeat);
   });
+  return more;
 }
 
 void ShardSet::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
@@ -289,6 +319,7 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   }
   inventory_pacer_.Answer(services_.roster[node], inventory);
   if (inventory.more()) return;
+  if (services_.roster[node].stuck) NoteIfStuck(services_.roster[node]);
   for (const auto& [index, shard] : listed) {
     shard->EndInventory(node);
     if (shard->HeardFromAllNodes()) services_.standby.Keep(index, shard->tenure().index());
@@ -299,7 +330,10 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
 void ShardSet::Release(std::vector<NodeId> nodes) {
   std::vector<bool> in_use(services_.roster.nodes().size());
   services_.lists.MarkNamed(in_use);
-  std::erase_if(nodes, [&](NodeId node) { return in_use[node]; });
+  const auto named = [&](NodeId node) {
+    return in_use[node] || services_.grants.PlaceOf(node) != Grants::kStranger;
+  };
+  std::erase_if(nodes, named);
   if (nodes.empty()) return;
   ForEach([&](Shard& shard) {
     const std::shared_ptr<Index>& index = shard.tenure().index();
@@ -326,10 +360,23 @@ bool ShardSet::AllOpen() const {
 
 bool ShardSet::Names(const std::string& address) const {
   return std::ranges::any_of(slots_, [&](const Slot& slot) {
-    return slot.shard &&
-           (slot.shard->tenure().views().Names(address) || slot.shard->absent_holders().Names(address) ||
-            slot.shard->tenure().checkpoints().drives().Names(address));
+    return slot.shard && (slot.shard->absent_holders().Names(address) ||
+                          slot.shard->tenure().checkpoints().drives().Names(address));
   });
+}
+
+void ShardSet::Forget(const std::string& address, const io::Callback& counted) {
+  const auto waiting = std::make_shared<size_t>(1);
+  const auto count = [waiting, counted] {
+    if (--*waiting == 0) counted();
+  };
+  ForEach([&](Shard& shard) {
+    ++*waiting;
+    shard.tenure().checkpoints().drives().Forget(address);
+    shard.absent_holders().Forget(address);
+    shard.tenure().log().WhenCounted(count);
+  });
+  count();
 }
 
 bool ShardSet::IsOverdue(NodeId node) const {

@@ -13,9 +13,10 @@ namespace rangewell::meta {
 class ShardSet {
  public:
   ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger, Membership& membership,
-           Roster& roster, Stats& stats, std::function<void(NodeId)> heartbeat_soon);
+           Roster& roster, Grants& grants, Stats& stats, std::function<void(NodeId)> heartbeat_soon);
 
   void FollowMap();
+  void FollowViews();  // The latest or the counted entry has changed, or whether the server may act.
 
   // Null unless this server owns the shard.
   Shard* Find(uint32_t index) const { return index < slots_.size() ? slots_[index].shard.get() : nullptr; }
@@ -39,23 +40,28 @@ class ShardSet {
     ForEach([](Shard& shard) { shard.ReviewAll(); });
   }
 
-  void FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const;
+  // Says whether some shard has yet to sync the node.
+  bool FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const;
+  // When this rises, there is a mark for each node's next heartbeat.
+  uint64_t entries_landed() const { return services_.entries_landed; }
   void TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   bool IsOverdue(NodeId node) const;  // As in Tenure.
-  void NodeDown(NodeId node) const {
-    ForEach([node](Shard& shard) { shard.NodeDown(node); });
-  }
+  void NodeDown(NodeId node);
+  bool HasSynced(NodeId node) const;  // In every shard.
+  // Whether every change to some shard logs a tombstone for its sake.
+  bool Costs(NodeId node) const;
 
   // Takes those of the nodes off the roster that no log names and no index knows. They have long been down.
   void Release(std::vector<NodeId> nodes);
 
-  bool AllOpen() const;                          // And their owner confirmed.
-  bool Names(const std::string& address) const;  // As in Views.
+  bool AllOpen() const;  // And their owner confirmed.
+  // These two are for the drives and receipts of what was at that address, once the keeper has forgotten it.
+  bool Names(const std::string& address) const;
+  void Forget(const std::string& address, const io::Callback& counted);
   bool mirrors_caught_up() const { return services_.standby.caught_up(); }
   Standby& standby() { return services_.standby; }
   Feed& feed() { return services_.feed; }
-  Polls& polls() { return services_.polls; }
   bool copies_wait() const { return !services_.repairs.empty(); }
   bool logs_stalled() const { return membership_.confirmed() && services_.writer.stalled(); }
 
@@ -72,6 +78,7 @@ class ShardSet {
 
   uint32_t IndexOf(const std::string& key) const;
   void ContinueCensuses(size_t shards_left, Duration worked);
+  void NoteIfStuck(NodeInfo& node) const;
   void StartEpochs();
   void EndEpoch(uint32_t index);
   void GiveUp(uint32_t index);

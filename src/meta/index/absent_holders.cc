@@ -26,7 +26,7 @@ class Returns {
     for (const NodeInfo& node : catalog.services().roster.nodes()) {
       if (node.farewell == NodeInfo::kGoodbye) runs_.insert(node.incarnation());
       const Attachment& attachment = catalog.tenure().attachments()[node.id];
-      if (!catalog.attached(node.id) || !attachment.leased) continue;
+      if (!catalog.attached(node.id) || !attachment.current) continue;
       runs_.insert(node.incarnation());
       addresses_.insert(StableHash(node.address()));
       for (const uint64_t id : node.heartbeat.drives()) drives_[id].labels.push_back(attachment.label);
@@ -79,9 +79,10 @@ void AbsentHolders::Tick() {
 // A server that hears no node makes no change, and may well be the one that is cut off.
 void AbsentHolders::FindNodesAway() {
   const Time now = services_.loop.Now();
-  const Views& views = catalog_.tenure().views();
+  const Places& places = catalog_.tenure().places();
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (!views.IsWelcome(node.id) || (node.up() && views.PlaceOf(node.id) == Views::kMember)) {
+    if (catalog_.attached(node.id) || !places.IsWelcome(node.id) ||
+        (node.up() && places.PlaceOf(node.id) == Places::kMember)) {
       away_.erase(node.id);
       continue;
     }
@@ -150,7 +151,7 @@ std::vector<uint64_t> AbsentHolders::ToForget(const std::string& address) const 
   if (address != wire::kAbsentNodes)
     std::erase_if(chosen, [&](uint64_t each) { return each != StableHash(address); });
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (!chosen.empty() && (node.up() || catalog_.tenure().views().IsWelcome(node.id)))
+    if (!chosen.empty() && (node.up() || catalog_.tenure().places().IsWelcome(node.id)))
       std::erase(chosen, StableHash(node.address()));
   }
   return chosen;

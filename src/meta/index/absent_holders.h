@@ -16,7 +16,7 @@ class AbsentHolders {
  public:
   explicit AbsentHolders(Catalog& catalog);
 
-  // These two take the same addresses as those of Views, and Forget follows that one's.
+  // These two take the addresses that `rangewell forget` does, and Forget follows the keeper's.
   bool Names(const std::string& address) const { return !ToForget(address).empty(); }
   void Forget(const std::string& address);
 

@@ -91,16 +91,16 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
 bool Catalog::TakesPuts(NodeId node) const {
   const Attachment& attachment = tenure_.attachments()[node];
   return attached(node) ||
-         (attachment.state == Attachment::kListing && attachment.leased && index().Knows(node));
+         (attachment.state == Attachment::kListing && attachment.current && index().Knows(node));
 }
 
 bool Catalog::IsUnlisted(const Copy& copy) const {
   const Attachment& attachment = tenure_.attachments()[copy.node];
   if (attachment.state == Attachment::kSynced) return copy.attachment != attachment.serial;
-  const Views::Place place = tenure_.views().PlaceOf(copy.node);
+  const Places::Place place = tenure_.places().PlaceOf(copy.node);
   // A node whose lease has run out drops its relays, and a stranger drops everything.
-  return place == Views::kStranger ||
-         (place == Views::kAbsent &&
+  return place == Places::kStranger ||
+         (place == Places::kAbsent &&
           (copy.state == Copy::kRelay || (copy.state == Copy::kAway && !index().Knows(copy.node))));
 }
 
@@ -119,14 +119,14 @@ void Catalog::IssueReceipt(const Entry& entry, const Copy& copy) {
   const bool alive = entry.phase == Entry::kLive && (entry.described || inherited) && !HasExpired(entry);
   const bool only_on_a_drive = attached(node.id) || node.farewell == NodeInfo::kLeftDisks;
   const bool may_return =
-      only_on_a_drive ? tenure_.log().draft().head.has_checkpoint() : tenure_.views().IsWelcome(node.id);
+      only_on_a_drive ? tenure_.log().draft().head.has_checkpoint() : tenure_.places().IsWelcome(node.id);
   if (alive && may_return && copy.state != Copy::kGone && copy.state != Copy::kRelay)
     tenure_.tombstones().receipts().Issue(node, entry.key, entry.version, entry.digest.str());
 }
 
 // The standby must cease to know them before it loses any of their entries.
 void Catalog::ForgetAbsentNodes(const io::Callback& done) {
-  const auto absent = [this](NodeId node) { return tenure_.views().PlaceOf(node) == Views::kAbsent; };
+  const auto absent = [this](NodeId node) { return tenure_.places().PlaceOf(node) == Places::kAbsent; };
   for (const NodeInfo& node : services_.roster.nodes()) {
     if (!absent(node.id) || !index().Knows(node.id)) continue;
     services_.feed.NoteKnown(shard(), node.id, false);
@@ -180,52 +180,55 @@ bool Catalog::IsThereToRemove(const Entry& entry) const {
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;
-  if (tenure_.views().IsForgotten(node.id)) return kLongAgo;
   if (index().Knows(node.id) && SuccessorIsListing(node)) return services_.loop.Now() + kLease;
-  if (tenure_.views().PlaceOf(node.id) == Views::kMember)
+  if (tenure_.places().PlaceOf(node.id) == Places::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
-  return node.stream > 0 || tenure_.views().HasResigned(node.id)
+  return node.stream > 0 || tenure_.places().HasResigned(node.id)
              ? roster.SilentForALeaseAt(node)
              : std::max(roster.UnheardForALeaseAt(node), roster.FoundAt());
 }
 
 void Catalog::Count(NodeId node, Unheard& unheard) const {
   unheard.passed_by = true;
-  unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;
-  unheard.may_list |= tenure_.views().PlaceOf(node) == Views::kMember && !services_.roster[node].succeeded();
-  if (tenure_.views().PlaceOf(node) == Views::kAbsent && tenure_.attachments().IsStuck(node)) {
+  const Places::Place place = tenure_.places().PlaceOf(node);
+  const NodeInfo& info = services_.roster[node];
+  unheard.leased |= place == Places::kMember;
+  unheard.may_list |= place == Places::kMember && !info.succeeded();
+  // It is asked for early, so that it rises in the very entry that makes the node absent.
+  unheard.above_floor |= place == Places::kMember ? !info.up() : tenure_.places().IsAboveFloor(node);
+  if (place == Places::kAbsent && tenure_.attachments().IsStuck(node)) {
     const Time now = services_.loop.Now();
     const Attachment& trial = tenure_.attachments()[node];
     const bool lasts = trial.state != Attachment::kDetached && now > trial.asked + 2 * kSilenceLimit;
     unheard.stuck |= lasts || now < taken_over() + kStuckNodeHoldsUpMissesFor;
   } else {
-    unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(services_.roster[node]);
+    unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(info);
   }
 }
 
 const Catalog::Findings& Catalog::Survey() const {
   const Time now = services_.loop.Now();
-  const Views& views = tenure_.views();
-  if (now < survey_.good_until && survey_.places_changes == views.changes()) return survey_;
+  const Places& places = tenure_.places();
+  if (now < survey_.good_until && survey_.places_changes == places.changes()) return survey_;
 
-  survey_ = {.good_until = now + kSurveyGoodFor, .places_changes = views.changes()};
+  survey_ = {.good_until = now + kSurveyGoodFor, .places_changes = places.changes()};
   Roster& roster = services_.roster;
-  const Views::Place unnamed = views.place_of_unnamed();
-  if (unnamed != Views::kStranger) {
-    const bool leased = unnamed == Views::kMember;
+  const Places::Place nameless = places.place_of_nameless();
+  if (nameless != Places::kStranger) {
+    const bool leased = nameless == Places::kMember;
     const bool may_be_cut_off = now < roster.FoundAt();
     const bool newly_silent = leased && now < taken_over() + kLeaseWait;
     survey_.unknown = {.awaited = newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(),
                        .leased = leased,
                        .may_list = leased,
-                       .passed_by = true};
+                       .passed_by = true,
+                       .above_floor = leased || places.NamelessAreAboveFloor()};
   }
   for (const NodeInfo& node : roster.nodes()) {
     // A new owner may never have known what is on that drive.
     survey_.unknown.awaited |= now < taken_over() + kLeaseWait && AwaitsDrive(node, now);
-    const Views::Place place = views.PlaceOf(node.id);
-    if (attached(node.id) || std::max(place, unnamed) == Views::kStranger) continue;
-    if (!index().Knows(node.id)) Count(node.id, survey_.unknown);
+    if (attached(node.id) || index().Knows(node.id)) continue;
+    if (std::max(places.PlaceOf(node.id), nameless) != Places::kStranger) Count(node.id, survey_.unknown);
   }
   return survey_;
 }
@@ -237,7 +240,7 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
     if (copy.state == Copy::kGone || attached(copy.node)) continue;
     if (Reaches(copy) && IsListed(copy)) continue;
     if (copy.state == Copy::kRelay) {
-      unheard.leased |= tenure_.views().PlaceOf(copy.node) == Views::kMember;
+      unheard.leased |= tenure_.places().PlaceOf(copy.node) == Places::kMember;
     } else {
       Count(copy.node, unheard);
     }
@@ -245,8 +248,15 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
   return unheard;
 }
 
-Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* entry) const {
+Catalog::Unheard Catalog::UnheardForChange(const Entry* entry) const {
   Unheard unheard = UnheardOf(entry);
+  if (unheard.above_floor) services_.grants.WantFloor();
+  unheard.leased |= unheard.above_floor;
+  return unheard;
+}
+
+Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* entry) const {
+  Unheard unheard = UnheardForChange(entry);
   unheard.passed_by |=
       tenure_.tombstones().receipts().NeedTombstone(key) ||
       tenure_.checkpoints().MayBeOnADisk(key, entry != nullptr && entry->phase >= Entry::kLive);
@@ -254,7 +264,7 @@ Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* en
 }
 
 std::optional<wire::Message> Catalog::Refusal(const Unheard& unheard) const {
-  if (const auto& servers = tenure_.views().awaited_servers(); unheard.leased && !servers.empty())
+  if (const auto& servers = services_.membership.awaited_servers(); unheard.leased && !servers.empty())
     return wire::ResponseMessage(wire::UNAVAILABLE, wire::AdviceToForget({servers.begin(), servers.end()}));
   if (unheard.passed_by && tenure_.tombstones().full()) {
     return wire::ResponseMessage(

@@ -18,11 +18,12 @@ class Catalog {
 
   // Of the nodes that may hold a key, and have not said whether they do.
   struct Unheard {
-    bool awaited = false;    // One has not been silent for a lease, so the key is not yet a miss.
-    bool leased = false;     // One may still serve it, so no change can take effect.
-    bool may_list = false;   // The same, but for succeeded runs, which a repair does not wait for.
-    bool passed_by = false;  // A change needs a tombstone.
-    bool stuck = false;      // One is heard but cannot list. For a while that holds up misses, but no change.
+    bool awaited = false;      // One has not been silent for a lease, so the key is not yet a miss.
+    bool leased = false;       // One may still serve it, so no change can take effect.
+    bool may_list = false;     // The same, but for succeeded runs, which a repair does not wait for.
+    bool passed_by = false;    // A change needs a tombstone.
+    bool above_floor = false;  // One is down or absent, and cannot be passed by until the floor has risen.
+    bool stuck = false;  // One is heard but cannot list. For a while that holds up misses, but no change.
   };
 
   Catalog(Services& services, Tenure& tenure) : services_(services), tenure_(tenure) {}
@@ -30,7 +31,7 @@ class Catalog {
   Services& services() const { return services_; }
   Tenure& tenure() const { return tenure_; }
   uint32_t shard() const { return tenure_.shard(); }
-  Time taken_over() const { return tenure_.views().began(); }
+  Time taken_over() const { return tenure_.places().began(); }
   size_t size() const { return index().size(); }
 
   // These first apply DropUnlisted.
@@ -75,7 +76,10 @@ class Catalog {
   Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.
   // The node is down, and another run at its address has yet to list what it has found on the disks.
   bool SuccessorIsListing(const NodeInfo& node) const;
-  // As UnheardOf, for a change, which also passes by the disks that may name an earlier version.
+  // As UnheardOf, for a change. That also waits for the floor, which rises if this is called each second.
+  Unheard UnheardForChange(const Entry* entry) const;
+  // The same for a change that has a tombstone of its own, and so also passes by the disks that may name an
+  // earlier version.
   Unheard UnheardForChange(std::string_view key, const Entry* entry) const;
   // Why a change cannot begin, if waiting a moment will not help.
   std::optional<wire::Message> Refusal(const Unheard& unheard) const;
@@ -87,7 +91,7 @@ class Catalog {
   // A node is attached from the end of its inventory until its stream closes. Only then are all its copies
   // known for certain.
   bool attached(NodeId node) const { return tenure_.attachments().StateOf(node) == Attachment::kSynced; }
-  // One that has kept its lease through a warm takeover takes part in changes while its inventory is under
+  // One that has stayed current through a warm takeover takes part in changes while its inventory is under
   // way.
   bool TakesPuts(NodeId node) const;
   // Whether an order can settle what became of the copy. A node that was away may have another version.

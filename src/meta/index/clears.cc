@@ -91,7 +91,7 @@ void Clears::Step(Job& job) {
     job.passed = std::move(key);
   }
   if (job.retiring > 0 || job.step_due) return;
-  catalog_.UnheardOf(nullptr).leased ? StepSoon(job, kLookAgainAfter) : Finish(job);
+  catalog_.UnheardForChange(nullptr).leased ? StepSoon(job, kLookAgainAfter) : Finish(job);
 }
 
 void Clears::Count(Job& job) {
@@ -118,7 +118,7 @@ void Clears::BeginRemoving(Job& job) {
 bool Clears::Pass(Job& job, Entry& entry) {
   const bool older = IsOlder(entry, job.before);
   // A node that was away may be back with an older version than the entry's.
-  if (!older) return entry.Count(Copy::kAway) == 0 || !catalog_.UnheardOf(&entry).leased;
+  if (!older) return entry.Count(Copy::kAway) == 0 || !catalog_.UnheardForChange(&entry).leased;
   if (entry.phase < Entry::kLive) return false;
 
   const bool existed = catalog_.IsThereToRemove(entry);

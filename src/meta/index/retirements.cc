@@ -9,6 +9,8 @@ namespace {
 
 // Past this, a remove learns the outcome by asking again.
 constexpr size_t kMaxWaiting = 1024;
+// Those that wait must keep asking for the floor.
+constexpr Duration kLookAgainAfter = 500ms;
 
 }  // namespace
 
@@ -74,6 +76,13 @@ void Retirements::Retire(Entry& entry, std::string key, Stamp before, io::Callba
   Advance(retirement);
 }
 
+void Retirements::AdvanceAllIn(Duration delay) {
+  const Time when = services_.loop.Now() + delay;
+  if (retirements_.empty() || when >= advance_at_) return;
+  advance_at_ = when;
+  timer_->Set(when, [this] { advance_at_ = kNever, AdvanceAll(); });
+}
+
 void Retirements::AdvanceAll() {
   for (auto next = retirements_.begin(); next != retirements_.end();) Advance(next++->second);
 }
@@ -86,9 +95,9 @@ void Retirements::Advance(Retirement& retirement) {
   const bool dropping = std::ranges::any_of(
       entry.copies, [&](const Copy& copy) { return copy.state != Copy::kGone && catalog_.Reaches(copy); });
   // For disks, a clear has one tombstone at its end.
-  const Catalog::Unheard unheard =
-      retirement.key == entry.key ? catalog_.UnheardForChange(entry.key, &entry) : catalog_.UnheardOf(&entry);
-  if (dropping || unheard.leased || !services_.membership.confirmed()) return;
+  const Catalog::Unheard unheard = retirement.key == entry.key ? catalog_.UnheardForChange(entry.key, &entry)
+                                                               : catalog_.UnheardForChange(&entry);
+  if (dropping || unheard.leased || !services_.membership.confirmed()) return AdvanceAllIn(kLookAgainAfter);
 
   retirement.decided = true;
   auto finish = lifetime_.Guard([this, key = entry.key] { Finish(key); });

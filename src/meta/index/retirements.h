@@ -24,6 +24,7 @@ class Retirements {
   void SendDrops(Entry& entry);
   // For when more is known about the nodes.
   void AdvanceAll();
+  void AdvanceAllIn(Duration delay);
 
  private:
   struct Retirement {
@@ -40,6 +41,8 @@ class Retirements {
   Catalog& catalog_;
   Services& services_;
   std::map<std::string, Retirement> retirements_;
+  Time advance_at_ = kNever;
+  std::unique_ptr<io::Timer> timer_ = services_.loop.NewTimer();
   Lifetime lifetime_;
 };
 

@@ -27,7 +27,6 @@ class Standby {
 
   // For the shard's owner. Null if there is none.
   const std::shared_ptr<Index>& IndexOf(uint32_t shard) const { return mirrors_[shard].index; }
-  Time FedAt(uint32_t shard) const { return mirrors_[shard].fed_at; }
   void Keep(uint32_t shard, std::shared_ptr<Index> index);
 
   // The nodes whose inventories an index knows, or is about to.

@@ -12,7 +12,7 @@ namespace rangewell::meta {
 
 std::set<uint64_t> ListsOf(const wire::LogHead& head) {
   std::set<uint64_t> lists{head.drives()};
-  for (const wire::View& view : head.views()) lists.insert(view.members());
+  for (const auto& view : head.views()) lists.insert(view.members());
   for (const auto& absence : head.absences()) lists.insert(absence.nodes());
   return lists;
 }

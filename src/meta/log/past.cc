@@ -17,23 +17,22 @@ bool EarlierEpochsAreWhole(const wire::LogHead& head) {
 }
 
 // No replica that was last synced before it is believed anyway.
-uint64_t FirstEpochNeeded(const wire::LogHead& head) {
-  uint64_t first = head.absences().empty() ? UINT64_MAX : 0;
+uint64_t FirstEpochNeeded(const wire::LogHead& head, bool all_present) {
+  uint64_t first = all_present ? UINT64_MAX : 0;
   if (head.has_checkpoint()) first = std::min(first, head.checkpoint().epoch());
-  for (const wire::View& view : head.views()) first = std::min(first, view.id().epoch());
   return std::max(first, head.base().epoch());
 }
 
 }  // namespace
 
-void ForgetEpoch(wire::LogHead& head, const wire::Position& last) {
+void ForgetEpoch(wire::LogHead& head, const wire::Position& last, bool all_present) {
   auto& epochs = *head.mutable_earlier_epochs();
   auto& terms = *head.mutable_earlier_terms();
   if (!EarlierEpochsAreWhole(head)) {
     epochs.Clear();
     terms.Clear();
   }
-  const uint64_t needed = FirstEpochNeeded(head);
+  const uint64_t needed = FirstEpochNeeded(head, all_present);
   while (!epochs.empty() &&
          (epochs.size() >= kMostEarlierEpochs || (epochs.size() > 1 && epochs[1] < needed))) {
     epochs.erase(epochs.begin());

@@ -2,12 +2,13 @@
 // has the reasons.
 #pragma once
 
+#include "meta/log/stored.pb.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
 
 // For an epoch that leaves the history. Its term is remembered while a node or a disk may be away since.
-void ForgetEpoch(wire::LogHead& head, const wire::Position& last);
+void ForgetEpoch(wire::LogHead& head, const wire::Position& last, bool all_present);
 bool MayHaveForgotten(const wire::LogHead& head, const wire::Position& entry);
 
 }  // namespace rangewell::meta

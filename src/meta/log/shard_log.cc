@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "meta/log/cell_checksum.h"
+#include "meta/log/earlier_formats.h"
 #include "meta/log/ledger_keys.h"
 
 namespace rangewell::meta {
@@ -12,10 +13,12 @@ void ShardLog::SetEpoch(uint64_t epoch) {
   term_ = services_.loop.Random() | 1;
 }
 
-void ShardLog::Begin(LogState inherited, io::Callback counted) {
+void ShardLog::Begin(LogState inherited, bool all_present, io::Callback counted) {
   inherited.head.set_pool_id(services_.membership.map().pool_id());
   inherited.head.set_generation(services_.membership.map().generation().id());
-  inherited.BeginEpoch(epoch_, term_);
+  inherited.head.clear_standby();
+  Convert(inherited, epoch_);
+  inherited.BeginEpoch(epoch_, term_, all_present);
   draft_ = landed_ = counted_ = std::move(inherited);
   Amend();
   WhenCounted(std::move(counted));
@@ -54,6 +57,7 @@ void ShardLog::Append() {
   // The copy also keeps its lists from being swept away while it is queued.
   services_.writer.WhenWritten(lifetime_.Guard([this, entry = draft_]() mutable {
     landed_ = std::move(entry);
+    ++services_.entries_landed;
     on_landed_();
   }));
   for (std::string& key : std::exchange(obsolete_, {})) services_.writer.Write({std::move(key)});
@@ -69,11 +73,6 @@ void ShardLog::Count(bool witnessed) {
     for (const io::Callback& done : std::exchange(awaiting_witness_, {})) done();
   }
   for (const io::Callback& done : counted) done();
-}
-
-const wire::View* ShardLog::CurrentView(const LogState& log) const {
-  const auto& views = log.head.views();
-  return !views.empty() && views.rbegin()->id().term() == term_ ? &*views.rbegin() : nullptr;
 }
 
 }  // namespace rangewell::meta

@@ -25,15 +25,12 @@ class ShardLog {
   uint64_t term() const { return term_; }
 
   void SetEpoch(uint64_t epoch);
-  // Logs the epoch on top of what earlier owners left.
-  void Begin(LogState inherited, io::Callback counted);
+  // Logs the epoch on top of what earlier owners left. `all_present` is as in LogState::BeginEpoch.
+  void Begin(LogState inherited, bool all_present, io::Callback counted);
 
   const LogState& draft() const { return draft_; }
   const LogState& landed() const { return landed_; }
   const LogState& counted() const { return counted_; }
-  bool IsInDraftOnly(const wire::Position& entry) const {
-    return amended_ && entry.index() == draft_.position().index();
-  }
   bool awaits_witnesses() const { return landed_.position().index() > counted_.position().index(); }
 
   // Gives the draft, for the caller to change at once.
@@ -45,9 +42,6 @@ class ShardLog {
   void Count(bool witnessed);
   // Changes wait for a witness, and no entry is on its way that a node could witness.
   bool needs_an_entry() const { return !awaiting_witness_.empty() && !amended_ && !appending_; }
-
-  // The view under which this owner grants leases, if that log has one yet.
-  const wire::View* CurrentView(const LogState& log) const;
 
  private:
   void Append();

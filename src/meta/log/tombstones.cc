@@ -134,12 +134,6 @@ bool Tombstones::full() const {
 
 void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted) {
   LogState& log = log_.Amend();
-  for (const auto& absence : log.head.absences()) log.RaiseFloor(wire::StampOf(absence.left()));
-  // If this log is a backup, one that it never heard of may have synced them since, but not in this epoch.
-  const Stamp epoch_began = StampAt(log_.epoch(), kLongAgo);
-  if (!log.head.absences().empty() && log.floor() < epoch_began && members_synced_())
-    log.RaiseFloor(epoch_began);
-
   // A clear adds its tombstone for each object that an absent node holds, and the head needs it only once.
   const KeyHash hash = HashOf(key);
   auto& latest = *log.head.mutable_tombstones();

@@ -19,9 +19,7 @@ namespace rangewell::meta {
 
 class Tombstones {
  public:
-  // `members_synced` says whether every member has been synced in this epoch.
-  Tombstones(Services& services, ShardLog& log, std::function<bool()> members_synced)
-      : services_(services), log_(log), members_synced_(std::move(members_synced)) {}
+  Tombstones(Services& services, ShardLog& log) : services_(services), log_(log) {}
 
   // Once the log has begun. `leftovers` says that an earlier generation's may be in the ledger.
   void Load(bool leftovers, io::Callback on_loaded);
@@ -70,7 +68,6 @@ class Tombstones {
 
   Services& services_;
   ShardLog& log_;
-  std::function<bool()> members_synced_;
   Receipts receipts_{services_, log_, [this] { return MostReceipts(); }};
   absl::btree_map<KeyHash, Latest> by_key_;
   // These two save most of the hashing in an inventory.

@@ -9,27 +9,14 @@ constexpr Duration kHangUpAfter = 1min;
 
 }  // namespace
 
-wire::Announcement* Announcer::NextCallTo(const std::string& address, io::Callback answered) {
+void Announcer::TellOfQuotas(const std::string& address, uint64_t revision, io::Callback read) {
   Peer& peer = peers_[address];
   if (!peer.caller) peer.caller = std::make_unique<wire::Caller>(loop_, credentials_, address);
   peer.last_told = loop_.Now();
-  if (peer.waiting.size() == kMaxShards) return nullptr;
-  peer.waiting.push_back(std::move(answered));
+  if (peer.waiting.size() == kMaxShards) return;
+  peer.waiting.push_back(std::move(read));
   if (!timer_->pending()) timer_->Set(loop_.Now(), [this] { Flush(); });
-  return peer.call.mutable_announcement();
-}
-
-void Announcer::Tell(const std::string& address, uint32_t shard, const wire::View& view,
-                     io::Callback adopted) {
-  wire::Announcement* call = NextCallTo(address, std::move(adopted));
-  if (call == nullptr) return;
-  wire::Announcement::Shard& news = *call->add_shards();
-  news.set_index(shard);
-  *news.mutable_view() = view;
-}
-
-void Announcer::TellOfQuotas(const std::string& address, uint64_t revision, io::Callback read) {
-  if (wire::Announcement* call = NextCallTo(address, std::move(read))) call->set_quotas_revision(revision);
+  peer.call.mutable_announcement()->set_quotas_revision(revision);
 }
 
 void Announcer::Flush() {
@@ -40,7 +27,7 @@ void Announcer::Flush() {
     call.set_for_pool(membership_.map().pool_id());
     peer.caller->Call(call, kTimeout, [waiting = std::exchange(peer.waiting, {})](wire::Message* answer) {
       if (answer == nullptr || answer->response().answer() != wire::OK) return;
-      for (const io::Callback& adopted : waiting) adopted();
+      for (const io::Callback& read : waiting) read();
     });
   }
 }

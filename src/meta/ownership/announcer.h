@@ -1,5 +1,4 @@
-// Tells other meta servers of this one's views: the standby, so that it can poll, and the servers of earlier
-// views, so that they stop. It also tells them of a change of quotas.
+// Tells other meta servers of a change of quotas.
 #pragma once
 
 #include <map>
@@ -17,9 +16,6 @@ class Announcer {
   Announcer(io::Loop& loop, access::CredentialsPtr credentials, const Membership& membership)
       : loop_(loop), credentials_(std::move(credentials)), membership_(membership), timer_(loop.NewTimer()) {}
 
-  // `adopted` is called only if a server answers at that address. That has then adopted the view, or is
-  // another run than the one that any earlier view names.
-  void Tell(const std::string& address, uint32_t shard, const wire::View& view, io::Callback adopted);
   // `read` is called only if the server there has read that revision of the quotas.
   void TellOfQuotas(const std::string& address, uint64_t revision, io::Callback read);
 
@@ -31,7 +27,6 @@ class Announcer {
     Time last_told;
   };
 
-  wire::Announcement* NextCallTo(const std::string& address, io::Callback answered);  // Null if it is full.
   void Flush();
 
   io::Loop& loop_;

@@ -1,10 +1,10 @@
 #include "meta/ownership/attachments.h"
 
 #include <algorithm>
-#include <ranges>
+#include <numeric>
 #include <utility>
 
-#include "meta/ownership/absences.h"
+#include "meta/log/earlier_formats.h"
 
 namespace rangewell::meta {
 namespace {
@@ -18,6 +18,13 @@ Attachment& Attachments::operator[](NodeId node) {
   return by_node_[node];
 }
 
+void Attachments::Move(NodeId node, Attachment::State state) {
+  const Attachment::State before = std::exchange((*this)[node].state, state);
+  counts_[before] -= before != Attachment::kDetached ? 1 : 0;
+  counts_[state] += state != Attachment::kDetached ? 1 : 0;
+  ++changes_;
+}
+
 bool Attachments::IsStuck(NodeId node) const {
   return node < by_node_.size() && by_node_[node].broken_off > kBreaksForgiven;
 }
@@ -27,7 +34,7 @@ bool Attachments::AllAre(Attachment::State state) const {
 }
 
 size_t Attachments::CountFrom(Attachment::State state) const {
-  return std::ranges::count_if(by_node_, [&](const Attachment& each) { return each.state >= state; });
+  return std::accumulate(counts_.begin() + state, counts_.end(), size_t{0});
 }
 
 void Attachments::Prompt(Attachment::State state) const {
@@ -36,11 +43,7 @@ void Attachments::Prompt(Attachment::State state) const {
   }
 }
 
-bool Attachments::IsMember(const LogState& log, const wire::View& view, const NodeInfo& node) const {
-  return std::ranges::binary_search(log.Nodes(view.members()), NodeList::Member{node.id});
-}
-
-void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeartbeat& heartbeat) {
+bool Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeartbeat& heartbeat) {
   Attachment& attachment = (*this)[node.id];
   wire::ShardNews* added = nullptr;
   const auto news = [&]() -> wire::ShardNews& {
@@ -48,86 +51,67 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     return *added;
   };
 
-  if (attachment.state == Attachment::kDetached || attachment.state == Attachment::kToReset) {
+  if (attachment.state == Attachment::kDetached) {
     news().set_epoch(log_.epoch());
     news().set_term(log_.term());
-    news().set_reset(attachment.state == Attachment::kToReset);
-    news().set_unordered(news().reset() &&
-                         MayHaveLapsed(log_.draft(), node.incarnation(),
-                                       attachment.memory_synced.value_or(attachment.synced)));
-    attachment = {.state = Attachment::kAsked,
-                  .serial = ++services_.last_attachment,
+    attachment = {.serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),
                   .listed = attachment.listed,
-                  .granted = attachment.granted,
-                  .view_held = attachment.view_held,
+                  .listed_in = attachment.listed_in,
+                  .synced_in = attachment.synced_in,
                   .broken_off = attachment.broken_off};
+    Move(node.id, Attachment::kAsked);
   }
-  if (attachment.state < Attachment::kReported) return;
-  if (attachment.mark_sent < log_.landed().position().index())
-    AddMark(node, attachment, *news().mutable_mark());
+  if (attachment.state < Attachment::kReported) return true;
+  if (attachment.mark_sent < log_.landed().position().index()) AddMark(attachment, news());
 
   if (IsStuck(node.id)) {
-    if (!std::exchange(attachment.on_trial, true)) AskForInventory(attachment, news());
-    return;
+    if (!std::exchange(attachment.on_trial, true)) AskForInventory(node.id, news());
+    return true;
   }
 
-  const wire::View* view = log_.CurrentView(log_.counted());
-  if (!open || view == nullptr || !IsMember(log_.counted(), *view, node)) return;
-  if (std::exchange(attachment.view_sent, view->id().index()) != view->id().index()) {
-    news().set_view(view->id().index());
-    news().set_outage_limit_s(view->outage_limit_s());
+  const uint64_t stay = heartbeat.grant().stay();
+  if (open && stay != 0 && attachment.state == Attachment::kReported && MayList(attachment)) {
+    AskForInventory(node.id, news());
+    attachment.listed_in = stay;
+    Move(node.id, Attachment::kListing);
   }
-  if (attachment.state == Attachment::kReported && MayList(attachment)) {
-    AskForInventory(attachment, news());
-    attachment.state = Attachment::kListing;
-  }
-  attachment.granted = node.heartbeat_at;
-  attachment.state == Attachment::kSynced ? heartbeat.add_leased(log_.shard())
-                                          : heartbeat.add_extended(log_.shard());
+  // A grant of another stay makes the node end the attachment.
+  if (attachment.state == Attachment::kSynced && stay == attachment.listed_in &&
+      !std::exchange(attachment.sync_sent, true))
+    heartbeat.add_synced(log_.shard());
+  return !attachment.sync_sent;
 }
 
-void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
-  const Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
+void Attachments::AskForInventory(NodeId node, wire::ShardNews& news) {
+  Attachment& attachment = by_node_[node];
+  const LogState& log = log_.draft();
+  const Stamp base = attachment.from_disk ? log.oldest_label() : BaseFor(log, node, attachment.synced);
   wire::SetStamp(news.mutable_list_from(), base);
   news.set_takes_receipts(tombstones_.receipts().any());
   if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
   attachment.synced = std::max(attachment.synced, base);
   if (!attachment.memory_synced) return;
-  const Stamp memory_base = log_.draft().base();
+  const Stamp memory_base = BaseFor(log, node, *attachment.memory_synced);
   wire::SetStamp(news.mutable_memory_from(), memory_base);
   if (*attachment.memory_synced < memory_base) attachment.emptied_in = log_.epoch();
   // The log keeps the tombstones since then until the inventory has ended.
-  attachment.synced = std::clamp(*attachment.memory_synced, memory_base, attachment.synced);
+  attachment.synced = std::min(std::max(*attachment.memory_synced, memory_base), attachment.synced);
 }
 
 bool Attachments::MayList(const Attachment& attachment) const {
-  // A sync from before a repair may have been by an owner on another ledger, and says nothing of this floor.
-  const LogState& log = log_.draft();
-  return tombstones_.loaded() ||
-         (attachment.synced >= log.floor() && attachment.synced.epoch >= log.head.trusted_from() &&
-          !attachment.has_prepared && !attachment.from_disk);
+  const bool needs_no_tombstones = attachment.current && !attachment.has_prepared && !attachment.from_disk;
+  return !attachment.awaits_log && (tombstones_.loaded() || needs_no_tombstones);
 }
 
-void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const {
+// Only the first few are sent for its sake, and answered. The rest go with heartbeats that are due anyway.
+void Attachments::AddMark(Attachment& attachment, wire::ShardNews& news) {
   const LogState& log = log_.landed();
-  *mark.mutable_position() = log.position();
-  *mark.mutable_floor() = log.head.floor();
-  if (attachment.mark_sent == 0) mark.set_history(history_);
-  if (std::exchange(attachment.mark_sent, log.position().index()) >= views_changed_at_) return;
-  for (const wire::View& view : log.head.views()) {
-    wire::View& marked = *mark.add_views() = view;
-    marked.clear_members();
-    marked.clear_gone();
-    marked.set_has_this_node(IsMember(log, view, node));
-  }
-}
-
-void Attachments::EntryLanded() {
-  if (history_.empty()) history_ = log_.landed().DescribeHistory();
-  std::vector<uint64_t> views;
-  for (const wire::View& view : log_.landed().head.views()) views.push_back(wire::TagOf(view));
-  if (std::exchange(marked_views_, views) != views) views_changed_at_ = log_.landed().position().index();
+  if (history_.empty()) history_ = log.DescribeHistory();
+  *news.mutable_mark()->mutable_position() = log.position();
+  if (attachment.mark_sent == 0) news.mutable_mark()->set_history(history_);
+  news.set_witness(log_.awaits_witnesses());
+  attachment.mark_sent = log.position().index();
 }
 
 bool Attachments::GatherWitnesses(size_t needed, size_t more) {
@@ -158,17 +142,19 @@ bool Attachments::HasWitness() const {
 
 bool Attachments::GatherMember() {
   const uint64_t index = log_.landed().position().index();
-  auto in_touch = log_.counted().LatestMembers() | std::views::filter([&](const NodeList::Member& member) {
-                    return StateOf(member.node) >= Attachment::kReported;
-                  }) |
-                  std::views::transform(&NodeList::Member::node);
-  if (in_touch.empty() ||
-      std::ranges::any_of(in_touch, [&](NodeId node) { return by_node_[node].mark_held >= index; }))
-    return true;
+  const ViewLog* views = services_.grants.counted();
+  std::vector<NodeId> in_touch;
+  for (NodeId node = 0; views != nullptr && node < by_node_.size(); ++node) {
+    if (by_node_[node].state < Attachment::kReported ||
+        !views->latest().HasMember(services_.roster[node].name_hash))
+      continue;
+    if (by_node_[node].mark_held >= index) return true;
+    in_touch.push_back(node);
+  }
   for (const NodeId node : in_touch) {
     if (by_node_[node].mark_sent < index) services_.heartbeat_soon(node);
   }
-  return false;
+  return in_touch.empty();
 }
 
 }  // namespace rangewell::meta

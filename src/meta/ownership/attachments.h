@@ -1,9 +1,11 @@
 // How far each node has come in following one owner of one shard, and what it is to be told next.
 //
-// A node is attached, reports its mark, joins a view, sends its inventory, and only then gets a lease. One
-// whose lease is still running has missed nothing, so it has that extended as soon as it is in the view.
+// A node is attached, reports its mark, and once it has a stay sends its inventory. It is then synced, which
+// makes the shard current. One at which the shard is current already has missed nothing, and serves
+// meanwhile.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -13,17 +15,10 @@
 namespace rangewell::meta {
 
 struct Attachment {
-  enum State : uint8_t {
-    kDetached,
-    kAsked,
-    kToReset,  // Changes have left no tombstones for it, so it must drop the shard before it may join.
-    kReported,
-    kListing,
-    kSynced,
-  };
+  enum State : uint8_t { kDetached, kAsked, kReported, kListing, kSynced };
 
-  State state = kDetached;
-  // These seven are as it reported them.
+  State state = kDetached;  // Only Attachments changes it.
+  // These eight are as it reported them.
   bool empty = false;
   uint64_t emptied_in = 0;
   bool has_prepared = false;
@@ -31,23 +26,24 @@ struct Attachment {
   bool from_disk = false;
   std::optional<Stamp> memory_synced = {};
   std::optional<Stamp> label = Stamp();  // Until it has said, its disks may be of any age.
-  bool leased = false;                   // It has said that it has a lease from this attachment.
-  // It gave up its leases while it was attached. Having accepted this epoch, and forgotten its view, it can
-  // get another only by being attached again.
-  bool resigned = false;
+  bool current = false;
 
   uint32_t serial = 0;  // No other attachment at this server has the same.
   Time asked;
-  Time listed = kNever;     // When its last inventory of this epoch ended.
-  Time granted = kLongAgo;  // Its latest lease counts from no later than this.
+  bool awaits_log = false;  // What the log must say of its disks does not count yet.
+  bool sync_sent = false;
   // These are indexes in the log.
   uint64_t mark_sent = 0;
   uint64_t mark_held = 0;
-  uint64_t view_sent = 0;
-  uint64_t view_held = 0;
-  int broken_off = 0;  // Earlier attachments in a row that ended while it might hold any key.
   bool on_trial = false;
   bool behind = false;  // Its inventory has had replicas that only a receipt could keep.
+
+  // These last for the epoch.
+  Time listed = kNever;         // When its last inventory ended.
+  uint64_t listed_in = 0;       // The stay in which it was last asked for one,
+  uint64_t synced_in = 0;       // and that in which one last ended.
+  int broken_off = 0;           // Earlier attachments in a row that ended while it might hold any key.
+  bool disks_are_back = false;  // It has left only its disks, and its successor has listed them.
 };
 
 class Attachments {
@@ -63,30 +59,30 @@ class Attachments {
   Attachment::State StateOf(NodeId node) const {
     return node < by_node_.size() ? by_node_[node].state : Attachment::kDetached;
   }
-  // Whether its stream keeps breaking before its inventory ends. In a view it would hold up every key, so it
-  // is left out until it has got through a trial inventory, whose items are ignored.
+  void Move(NodeId node, Attachment::State state);
+  uint64_t changes() const { return changes_; }  // Of states.
+  // Whether its stream keeps breaking before its inventory ends. While it lists it holds up every key, so it
+  // must first get through a trial inventory, whose items are ignored.
   bool IsStuck(NodeId node) const;
   bool IsOfThisEpoch(uint32_t serial) const { return serial >= first_serial_; }
   // Whether every node that is up has come at least so far.
   bool AllAre(Attachment::State state) const;
-  size_t CountFrom(Attachment::State state) const;
+  size_t CountFrom(Attachment::State state) const;  // Which is not kDetached.
 
-  // Called only while the owner is confirmed. It grants nothing unless the shard is `open`.
-  void FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeartbeat& heartbeat);
+  // Called only while the owner is confirmed. It asks for no inventory unless the shard is `open`. Says
+  // whether the node has yet to be synced.
+  bool FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeartbeat& heartbeat);
   // Has a heartbeat sent to each node in that state.
   void Prompt(Attachment::State state) const;
-  void NoteResignation(NodeId node) { (*this)[node].resigned = StateOf(node) >= Attachment::kReported; }
 
   // Asks up to `more` nodes that have not been asked to take the mark of the entry that has landed. Says
   // whether `needed` of them have it, or all if they are fewer, and a member too if one is in touch.
   bool GatherWitnesses(size_t needed, size_t more);
   bool HasWitness() const;  // Of the entry that has landed.
-  void EntryLanded();
 
  private:
-  bool IsMember(const LogState& log, const wire::View& view, const NodeInfo& node) const;
-  void AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const;
-  void AskForInventory(Attachment& attachment, wire::ShardNews& news) const;
+  void AddMark(Attachment& attachment, wire::ShardNews& news);
+  void AskForInventory(NodeId node, wire::ShardNews& news);
   bool MayList(const Attachment& attachment) const;
   bool GatherMember();
 
@@ -95,10 +91,10 @@ class Attachments {
   const Tombstones& tombstones_;
   const uint32_t first_serial_;
   std::vector<Attachment> by_node_;
+  std::array<size_t, Attachment::kSynced + 1> counts_{};  // By state, but for the first.
+  uint64_t changes_ = 0;
   size_t next_witness_ = 0;
-  std::vector<uint64_t> marked_views_;  // The tags of those in the entry that has landed,
-  uint64_t views_changed_at_ = 1;       // and the index since which they have been the same.
-  std::string history_;                 // As in the mark of the first entry.
+  std::string history_;  // As in the mark of the first entry.
 };
 
 }  // namespace rangewell::meta

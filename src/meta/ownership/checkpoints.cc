@@ -18,18 +18,18 @@ bool Checkpoints::MayHaveDisks(const NodeInfo& node) const {
 
 // No node with disks has had a lease since the last checkpoint ended, so no label from then on is from before
 // now. It must not vouch for the nodes that were struck off meanwhile, since changes have left them nothing.
-void Checkpoints::Admit(const NodeInfo& node) {
-  if (!MayHaveDisks(node) || log_.draft().head.has_checkpoint()) return;
-  LogState& log = log_.Amend();
-  const Stamp struck = std::min(log.floor(), wire::StampOf(log.head.unnamed_from()));
-  wire::SetStamp(log.head.mutable_checkpoint(), std::max(At(ended_at_), struck));
+bool Checkpoints::Admit(const NodeInfo& node) {
+  if (!MayHaveDisks(node)) return false;
+  if (!log_.draft().head.has_checkpoint())
+    wire::SetStamp(log_.Amend().head.mutable_checkpoint(), std::max(At(ended_at_), places_.strangers_left()));
+  return true;
 }
 
 // One that is away does until it leaves the roster, or another has had its address.
 bool Checkpoints::Counts(const NodeInfo& node) const {
   if (!MayHaveDisks(node)) return false;
   const bool replaced = node.succeeded() && !services_.roster.HeardOfLate(node);
-  return node.up() || (views_.PlaceOf(node.id) != Views::kStranger && !replaced);
+  return node.up() || (places_.PlaceOf(node.id) != Places::kStranger && !replaced);
 }
 
 // Nothing if the pool has no disks.
@@ -50,17 +50,13 @@ std::optional<Stamp> Checkpoints::OldestLabel() const {
   return oldest;
 }
 
-void Checkpoints::Advance() {
+void Checkpoints::Advance(bool at_once) {
   const Time now = services_.loop.Now();
-  // A node's first lease follows a new view, and its drives must be named by the time they have objects.
-  const wire::View* view = log_.CurrentView(log_.draft());
-  if (view != nullptr && std::exchange(last_view_, view->id().index()) != view->id().index())
-    next_look_ = now;
-  if (!log_.draft().head.has_checkpoint() || now < next_look_) return;
+  if (!log_.draft().head.has_checkpoint() || (now < next_look_ && !at_once)) return;
   next_look_ = now + kHeartbeatInterval;
   drives_.Update();
   // Nodes that nobody can name may have disks. Every change leaves them a tombstone, so no note is needed.
-  if (log_.draft().HasUnnamed()) return DropNotes();
+  if (places_.WelcomesNameless()) return DropNotes();
   if (now < next_checkpoint_) return;
   const Stamp believed = log_.draft().oldest_label();
   const std::optional<Stamp> oldest = OldestLabel();

@@ -10,18 +10,18 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "meta/ownership/named_drives.h"
-#include "meta/ownership/views.h"
+#include "meta/ownership/places.h"
 
 namespace rangewell::meta {
 
 class Checkpoints {
  public:
-  Checkpoints(Services& services, ShardLog& log, Attachments& attachments, const Views& views,
+  Checkpoints(Services& services, ShardLog& log, Attachments& attachments, const Places& places,
               const Receipts& receipts)
-      : services_(services), log_(log), attachments_(attachments), views_(views), receipts_(receipts) {}
+      : services_(services), log_(log), attachments_(attachments), places_(places), receipts_(receipts) {}
 
-  void Admit(const NodeInfo& node);  // Before it is given a lease.
-  void Advance();                    // Called only while the shard is open and its owner confirmed.
+  bool Admit(const NodeInfo& node);  // Before it is synced. Says whether it may have disks.
+  void Advance(bool at_once);        // Called only while the shard is open and its owner confirmed.
   NamedDrives& drives() { return drives_; }
 
   void NoteDrop(std::string_view key);  // Its entry is leaving the index.
@@ -40,15 +40,14 @@ class Checkpoints {
   Services& services_;
   ShardLog& log_;
   Attachments& attachments_;
-  const Views& views_;
+  const Places& places_;
   const Receipts& receipts_;
-  NamedDrives drives_{services_, log_, receipts_, [this](const NodeInfo& node) {
-                        return Counts(node) && (node.up() || views_.IsWelcome(node.id));
+  NamedDrives drives_{services_, log_, places_, receipts_, [this](const NodeInfo& node) {
+                        return Counts(node) && (node.up() || places_.IsWelcome(node.id));
                       }};
   absl::flat_hash_map<uint64_t, Time> notes_;  // By the key's hash.
   Time noted_since_ = kLongAgo;  // Within this epoch. Before that, any key may have been dropped.
   Time ended_at_ = kLongAgo;     // When the log last ceased to have a checkpoint.
-  uint64_t last_view_ = 0;       // Its index.
   Time next_look_ = kLongAgo;
   Time next_checkpoint_ = kLongAgo;
   Lifetime lifetime_;

@@ -128,7 +128,7 @@ void NamedDrives::AddPlaceholders() {
       if (std::ranges::count(named, placeholder.address, &Drive::address) == 0) named.push_back(placeholder);
     }
   };
-  for (const wire::View& view : std::views::reverse(log.head.views())) add(view.members());
+  for (const auto& view : std::views::reverse(log.head.views())) add(view.members());
   for (const auto& absence : log.head.absences()) {
     if (!absence.forgotten()) add(absence.nodes());
   }
@@ -184,7 +184,7 @@ std::vector<uint64_t> NamedDrives::LongLeftOut() const {
 bool NamedDrives::OutlastsDrainOf(const NodeInfo& node) const {
   if (!node.up() || !IsDrained(node)) return false;
   const bool may_lack_one = node.heartbeat.unread_drives() > 0 || node.heartbeat.blank_drive();
-  if (may_lack_one && log_.draft().HasUnnamed()) return true;  // A lost log named it.
+  if (may_lack_one && places_.WelcomesNameless()) return true;  // A lost log named it.
   const NodeList::Drives running = DrivesOf(services_.roster, [&](const NodeInfo& each) {
     return &each == &node ||
            (each.up() && each.address() != node.address() && each.heartbeat_at > node.started);

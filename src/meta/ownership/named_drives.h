@@ -9,15 +9,16 @@
 #pragma once
 
 #include "meta/log/receipts.h"
+#include "meta/ownership/places.h"
 
 namespace rangewell::meta {
 
 class NamedDrives {
  public:
   // `counts` says whether a node's label holds the checkpoint back, and so stands for its drives.
-  NamedDrives(Services& services, ShardLog& log, const Receipts& receipts,
+  NamedDrives(Services& services, ShardLog& log, const Places& places, const Receipts& receipts,
               std::function<bool(const NodeInfo&)> counts)
-      : services_(services), log_(log), receipts_(receipts), counts_(std::move(counts)) {}
+      : services_(services), log_(log), places_(places), receipts_(receipts), counts_(std::move(counts)) {}
 
   void Update();
   const NodeList::Drives& Named() const;
@@ -31,7 +32,7 @@ class NamedDrives {
   // So may one that went before it started, if it has a new drive or none.
   bool OutlastsDrainOf(const NodeInfo& node) const;
 
-  // These two take the same addresses as those of Views, and Forget follows that one's.
+  // These two take the addresses that `rangewell forget` does, and Forget follows the keeper's.
   bool Names(const std::string& address) const;
   void Forget(const std::string& address);
 
@@ -47,6 +48,7 @@ class NamedDrives {
 
   Services& services_;
   ShardLog& log_;
+  const Places& places_;
   const Receipts& receipts_;
   const std::function<bool(const NodeInfo&)> counts_;
   std::map<uint64_t, Time> left_out_since_;  // By id.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "meta/log/earlier_formats.h"
 #include "wire/generation.h"
 
 namespace rangewell::meta {
@@ -17,16 +18,12 @@ bool IsOnlyFromDisk(const wire::ShardReport& report) {
   return report.from_disk() && !report.has_memory_synced();
 }
 
-Stamp MemorySyncedOf(const wire::ShardReport& report) {
-  return wire::StampOf(report.has_memory_synced() ? report.memory_synced() : report.synced());
-}
-
 }  // namespace
 
-Tenure::Tenure(Services& services, uint32_t shard, uint64_t least_epoch, io::Callback on_places_changed)
+Tenure::Tenure(Services& services, uint32_t shard, uint64_t least_epoch, OnMoves on_moves)
     : services_(services),
-      on_places_changed_(std::move(on_places_changed)),
-      log_(services, shard, [this] { EntryLanded(); }),
+      on_moves_(std::move(on_moves)),
+      log_(services, shard, [this] { more_witnesses_at_ = kLongAgo, AdvanceSoon(); }),
       timer_(services.loop.NewTimer()) {
   // An earlier tenure's last entry may still be on its way.
   services_.writer.WhenWritten(lifetime_.Guard([this, shard, least_epoch] {
@@ -42,7 +39,7 @@ void Tenure::LogRead(LogReader::Found found, uint64_t least_epoch) {
     return services_.membership.HaltPool(fmt::format("the log of shard {} is missing or damaged", shard()));
   found_ = std::move(found);
   const uint64_t logged = found_ ? found_->position().epoch() : wire::StartOf(map.generation()).epoch;
-  log_.SetEpoch(std::max({least_epoch, logged + 1, services_.polls.EpochOf(shard()) + 1}));
+  log_.SetEpoch(std::max(least_epoch, logged + 1));
   phase_ = Phase::kAttaching;
   AdvanceSoon();
 }
@@ -53,14 +50,16 @@ Stamp Tenure::NextStamp() {
 }
 
 bool Tenure::NamesStandby(uint64_t member) const {
-  return std::ranges::all_of(std::array{&log_.counted(), &log_.draft()}, [&](const LogState* log) {
-    const wire::View* view = log_.CurrentView(*log);
-    return view != nullptr && std::ranges::count(view->servers(), member, &wire::View::Server::id) > 0;
-  });
+  return log_.counted().head.standby() == member && log_.draft().head.standby() == member;
 }
 
-void Tenure::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) {
-  if (phase_ != Phase::kReading) attachments_.FillHeartbeat(node, open(), heartbeat);
+void Tenure::FollowViews() {
+  places_.FollowViews();
+  AdvanceSoon();
+}
+
+bool Tenure::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) {
+  return phase_ == Phase::kReading || attachments_.FillHeartbeat(node, open(), heartbeat);
 }
 
 bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
@@ -71,11 +70,16 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
     case wire::ShardReport::SUPERSEDED:
       return false;
     case wire::ShardReport::CLAIMED:
-      attachment.state = Attachment::kDetached;
+      attachments_.Move(node.id, Attachment::kDetached);
+      return true;
+    case wire::ShardReport::LAPSED:
+      Detach(node.id);
+      services_.heartbeat_soon(node.id);
       return true;
     case wire::ShardReport::ATTACHED:
       if (attachment.state != Attachment::kAsked) return true;
-      attachment.state = Attachment::kReported;
+      attachments_.Move(node.id, Attachment::kReported);
+      attachment.current = report.current();
       attachment.synced = wire::StampOf(report.synced());
       attachment.has_prepared = report.has_prepared();
       attachment.from_disk = report.from_disk();
@@ -87,7 +91,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
         reports_[node.id] = report;
         break;
       }
-      if (!log_.draft().Contains(report.mark())) return false;
+      if (!log_.draft().Has(report.mark().position())) return false;
       Admit(node, report);
       services_.heartbeat_soon(node.id);
       break;
@@ -95,8 +99,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.label = label;
       attachment.emptied_in = std::max(attachment.emptied_in, report.emptied_in());
       attachment.mark_held = report.mark_held();
-      attachment.leased = attachment.state >= Attachment::kReported && report.view_held() != 0;
-      attachment.view_held = std::max(attachment.view_held, report.view_held());
+      attachment.current = attachment.state >= Attachment::kReported && report.current();
       if (!log_.awaits_witnesses()) return true;
   }
   AdvanceSoon();
@@ -104,27 +107,37 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
 }
 
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
-  checkpoints_.Admit(node);
-  if (report.empty()) return NoteKnown(node.id);
-  if (IsOnlyFromDisk(report)) {
-    // Changes leave tombstones for it, on the roster or not. If its address has been silent for a lease, or
-    // the index has listed an earlier run there, what that lacks has been a miss already, and no call need
-    // wait for its inventory.
-    const auto was_listed = [&](const NodeInfo& run) {
-      return index_->Knows(run.id) && views_.PlaceOf(run.id) != Views::kStranger;
-    };
-    const auto is_awaited = [&](const NodeInfo& run) {
-      return views_.PlaceOf(run.id) == Views::kMember || views_.HasResigned(run.id);
-    };
-    const bool was_silent = node.was_long_unheard && services_.loop.Now() >= views_.began() + kLeaseWait &&
-                            !services_.roster.AnyRunAt(node.address(), is_awaited);
-    if (was_silent || services_.roster.AnyRunAt(node.address(), was_listed)) NoteKnown(node.id);
-    return;
+  if (checkpoints_.Admit(node)) {
+    attachments_[node.id].awaits_log = true;
+    with_disks_.emplace_back(node.id, attachments_[node.id].serial);
   }
-  // One that is behind the base keeps only what has a receipt, on the roster or not.
-  const bool by_receipts = tombstones_.receipts().any() && MemorySyncedOf(report) < log_.counted().base();
-  if (!by_receipts && !report.kept_by_order() && !views_.IsOnRoster(node, MemorySyncedOf(report)))
-    attachments_[node.id].state = Attachment::kToReset;
+  if (report.empty()) return NoteKnown(node.id);
+  if (!IsOnlyFromDisk(report)) return;
+  // Changes leave tombstones for it, on the roster or not. If its address has been silent for a lease, or
+  // the index has listed an earlier run there, what that lacks has been a miss already, and no call need
+  // wait for its inventory.
+  const auto was_listed = [&](const NodeInfo& run) {
+    return index_->Knows(run.id) && places_.PlaceOf(run.id) != Places::kStranger;
+  };
+  const auto is_awaited = [&](const NodeInfo& run) {
+    return places_.PlaceOf(run.id) == Places::kMember || places_.HasResigned(run.id);
+  };
+  const bool was_silent = node.was_long_unheard && services_.loop.Now() >= places_.began() + kLeaseWait &&
+                          !services_.roster.AnyRunAt(node.address(), is_awaited);
+  if (was_silent || services_.roster.AnyRunAt(node.address(), was_listed)) NoteKnown(node.id);
+}
+
+// A node's drives must be named, and the log have a checkpoint, by the time that they have objects.
+void Tenure::LogDisks() {
+  checkpoints_.Advance(/*at_once=*/!with_disks_.empty());
+  if (with_disks_.empty()) return;
+  log_.WhenCounted([this, admitted = std::exchange(with_disks_, {})] {
+    for (const auto& [node, serial] : admitted) {
+      if (attachments_[node].serial != serial) continue;
+      attachments_[node].awaits_log = false;
+      services_.heartbeat_soon(node);
+    }
+  });
 }
 
 void Tenure::NoteKnown(NodeId node) {
@@ -134,17 +147,19 @@ void Tenure::NoteKnown(NodeId node) {
 }
 
 void Tenure::EndInventory(NodeId node) {
-  attachments_[node].state = Attachment::kSynced;
+  attachments_.Move(node, Attachment::kSynced);
+  attachments_[node].synced_in = attachments_[node].listed_in;
   attachments_[node].listed = services_.loop.Now();
   NoteKnown(node);
   services_.heartbeat_soon(node);
-  if (attachments_[node].from_disk) views_.NoteSuccessorListed();
+  if (attachments_[node].from_disk) AdvanceSoon();
 }
 
 void Tenure::EndTrial(NodeId node) {
   Attachment& attachment = attachments_[node];
   if (!std::exchange(attachment.on_trial, false)) return;
   attachment.broken_off = 0;
+  services_.heartbeat_soon(node);
   AdvanceSoon();
 }
 
@@ -154,7 +169,11 @@ void Tenure::NodeDown(NodeId node) {
     const bool alone = 2 * attachments_.CountFrom(Attachment::kSynced) > services_.roster.count_up();
     attachments_[node].broken_off += alone ? 1 : 0;
   }
-  attachments_[node].state = Attachment::kDetached;
+  Detach(node);
+}
+
+void Tenure::Detach(NodeId node) {
+  attachments_.Move(node, Attachment::kDetached);
   reports_.erase(node);
   AdvanceSoon();
 }
@@ -179,10 +198,31 @@ void Tenure::Advance() {
   if (services_.membership.halted()) return;
   if (log_.needs_an_entry() && attachments_.CountFrom(Attachment::kReported) > 0) log_.Amend();
   if (log_.awaits_witnesses()) GatherWitnesses();
-  if (open()) checkpoints_.Advance();
-  const bool waiting = !open() || views_.Advance() || log_.awaits_witnesses();
-  if (open() && std::exchange(places_changes_, views_.changes()) != views_.changes()) on_places_changed_();
-  AdvanceSoon(waiting ? kLookAgainAfter : kHeartbeatInterval);
+  if (open()) {
+    standby_.Advance();
+    Trim();
+    if (const Places::Moves moves = places_.Advance(); moves.nameless || !moves.nodes.empty())
+      on_moves_(moves);
+    LogDisks();
+  }
+  AdvanceSoon(!open() || log_.awaits_witnesses() ? kLookAgainAfter : kHeartbeatInterval);
+}
+
+// The base stays a lease behind, so that it passes no node that is in touch.
+void Tenure::Trim() {
+  const Time before = services_.loop.Now() - kLeaseWait;
+  if (before < places_.began()) return;
+  const LogState& log = log_.draft();
+  Stamp limit = StampAt(epoch(), before);
+  if (tombstones_.BaseToFit(limit) > log.base()) {
+    for (const Attachment& attachment : attachments_.all()) {
+      if (attachment.state == Attachment::kListing && (!attachment.current || attachment.from_disk))
+        limit = std::min(limit, attachment.synced);
+    }
+  }
+  if (const Stamp base = tombstones_.BaseToFit(limit); base > log.base()) log_.Amend().RaiseBase(base);
+  tombstones_.DropUpToBase();
+  if (HasNeedlessRoster(log)) DropRoster(log_.Amend());
 }
 
 // A server to which no node has come may have an old ledger.
@@ -193,39 +233,22 @@ bool Tenure::HeardEveryone() const {
 bool Tenure::IsWholeFor(const Index* index, const LogState& log) const {
   const uint64_t last_term = log.position().term();
   if (index == nullptr || last_term == 0 || std::ranges::count(index->terms, last_term) == 0) return false;
-  if (index->own) return true;
-  const auto& views = log.head.views();
-  return !views.empty() && views.rbegin()->id().term() == last_term &&
-         std::ranges::count(views.rbegin()->servers(), services_.membership.id(), &wire::View::Server::id) >
-             0;
+  return index->own || log.head.standby() == services_.membership.id();
 }
 
 void Tenure::TakeOver() {
   LogState log = found_ ? *found_ : LogState::FirstOf(services_.membership.map().generation());
   for (const auto& [node, report] : reports_) {
-    if (log.Contains(report.mark())) continue;
-    const std::string lack = fmt::format("the log of shard {} lacks entries that the node {} has seen",
-                                         shard(), services_.roster[node].address());
-    const bool is_only_behind = LogState::Of(report.mark()).Has(log.position());
-    return services_.membership.HaltPool(is_only_behind ? lack : fmt::format("{}: {}", Halt::kForked, lack));
+    if (log.Has(report.mark().position())) continue;
+    return services_.membership.HaltPool(
+        fmt::format("the log of shard {} lacks entries that the node {} has seen", shard(),
+                    services_.roster[node].address()));
   }
+  // Nodes that know better than the log get time to dial.
+  if (!services_.grants.MayAct() || services_.grants.counted() == nullptr) return;
+
   const std::shared_ptr<Index>& earlier = services_.standby.IndexOf(shard());
   const bool warm = IsWholeFor(earlier.get(), log);
-
-  // Nodes that know better than the log get time to dial. But an owner that has only just fed this server
-  // had given them that time, and they are its members.
-  const Time listening_since = services_.membership.listening_since();
-  const auto all_reported = [&](const wire::View& view) {
-    return view.members() != 0 && std::ranges::all_of(log.Nodes(view.members()), [&](const auto& member) {
-             return reports_.contains(member.node);
-           });
-  };
-  const bool informed = warm &&
-                        (earlier->own ? services_.membership.only_dozed()
-                                      : services_.standby.FedAt(shard()) > listening_since) &&
-                        !log.head.views().empty() && all_reported(*log.head.views().rbegin());
-  if (!informed && services_.loop.Now() < listening_since + kGatherNodesFor) return;
-
   index_ = warm ? earlier : std::make_shared<Index>();
   index_->terms = {warm ? log.position().term() : 0, term()};
   index_->own = true;
@@ -233,22 +256,21 @@ void Tenure::TakeOver() {
   services_.stats.cold_takeovers += found_ && !warm ? 1 : 0;
 
   phase_ = Phase::kOpening;
-  log_.Begin(std::move(log), [this] {
+  const auto has_reported = [&](const NodeInfo& node) {
+    return reports_.contains(node.id) && services_.grants.latest()->Find(node.name_hash) != nullptr;
+  };
+  const bool all_present = std::ranges::count_if(services_.roster.nodes(), has_reported) ==
+                           std::ssize(services_.grants.latest()->roster());
+  log_.Begin(std::move(log), all_present, [this] {
     phase_ = Phase::kOpen;
+    attachments_.Prompt(Attachment::kReported);
     services_.membership.NoteLogged(shard());
   });
   tombstones_.Load(/*leftovers=*/!found_ && services_.membership.map().generation().number() > 0,
                    [this] { attachments_.Prompt(Attachment::kReported); });
-  views_.Begin();
+  places_.Begin();
   for (const auto& [node, report] : std::exchange(reports_, {})) Admit(services_.roster[node], report);
-  attachments_.Prompt(Attachment::kToReset);
   found_ = {};
-}
-
-void Tenure::EntryLanded() {
-  attachments_.EntryLanded();
-  more_witnesses_at_ = kLongAgo;
-  AdvanceSoon();
 }
 
 // An epoch's first entry goes to every node, and a later one to a few.

@@ -10,15 +10,17 @@
 #include <optional>
 
 #include "meta/ownership/checkpoints.h"
-#include "meta/ownership/views.h"
+#include "meta/ownership/places.h"
+#include "meta/ownership/standby_choice.h"
 
 namespace rangewell::meta {
 
 class Tenure {
  public:
   // The server is confirmed, and the tenure must end before it is confirmed again after a lapse.
-  // `on_places_changed` says that nodes have joined or left the views or the roster.
-  Tenure(Services& services, uint32_t shard, uint64_t least_epoch, io::Callback on_places_changed);
+  // `on_moves` is told of the nodes whose places have changed.
+  using OnMoves = std::function<void(const Places::Moves&)>;
+  Tenure(Services& services, uint32_t shard, uint64_t least_epoch, OnMoves on_moves);
 
   uint32_t shard() const { return log_.shard(); }
   uint64_t epoch() const { return log_.epoch(); }
@@ -29,7 +31,7 @@ class Tenure {
   const std::shared_ptr<Index>& index() const { return index_; }
 
   Attachments& attachments() { return attachments_; }
-  Views& views() { return views_; }
+  Places& places() { return places_; }
   Tombstones& tombstones() { return tombstones_; }
   Checkpoints& checkpoints() { return checkpoints_; }
   ShardLog& log() { return log_; }
@@ -37,12 +39,14 @@ class Tenure {
   Stamp NextStamp();  // Later than any before.
   bool NamesStandby(uint64_t member) const;
 
-  void FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat);
+  void FollowViews();
+  bool FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat);  // As in Attachments.
   // False if the tenure must end, and another begin with an epoch above any that the report names.
   [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   void EndInventory(NodeId node);
   void EndTrial(NodeId node);  // See Attachments::IsStuck.
   void NodeDown(NodeId node);
+  void Detach(NodeId node);
   // Whether it keeps the shard from opening, and has had time to answer.
   bool IsOverdue(NodeId node);
 
@@ -58,17 +62,19 @@ class Tenure {
   void TakeOver();
   void Admit(const NodeInfo& node, const wire::ShardReport& report);
   void NoteKnown(NodeId node);
-  void EntryLanded();
+  void LogDisks();
+  void Trim();
   void GatherWitnesses();
 
   Services& services_;
-  io::Callback on_places_changed_;
+  OnMoves on_moves_;
   Phase phase_ = Phase::kReading;
   ShardLog log_;
-  Tombstones tombstones_{services_, log_, [this] { return views_.MembersWereSynced(); }};
+  Tombstones tombstones_{services_, log_};
   Attachments attachments_{services_, log_, tombstones_};
-  Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
-  Checkpoints checkpoints_{services_, log_, attachments_, views_, tombstones_.receipts()};
+  Places places_{services_, log_, attachments_};
+  StandbyChoice standby_{services_, log_, [this] { AdvanceSoon(); }};
+  Checkpoints checkpoints_{services_, log_, attachments_, places_, tombstones_.receipts()};
   std::shared_ptr<Index> index_;
 
   // These two last until the nodes have borne the log out.
@@ -76,7 +82,7 @@ class Tenure {
   std::map<NodeId, wire::ShardReport> reports_;
 
   Time more_witnesses_at_ = kNever;
-  uint64_t places_changes_ = 0;
+  std::vector<std::pair<NodeId, uint32_t>> with_disks_;  // Attachments, by their serials, for LogDisks.
   Stamp last_stamp_;
   Time advance_at_ = kNever;
   std::unique_ptr<io::Timer> timer_;
