@@ -20,7 +20,8 @@ void World::KeepViews(Server& server) {
   const bool proposed = Propose(server, log);
   for (int slot = 0; slot < slots; ++slot)
     if (server.map.run[slot] && server.map.renewals[slot].wants_floor)
-      ForEach(log.absent, [&](int id) { log.floor = std::max(log.floor, log.absent_since[id]); });
+      ForEach(On(kFloorForReturned) ? log.roster() : log.absent,
+              [&](int id) { log.floor = std::max(log.floor, log.absent_since[id]); });
   if (retired || released || proposed || log.floor != group.latest->floor) WriteViews(server, std::move(log));
 }
 
@@ -123,6 +124,7 @@ void World::Forget(Server& server, int id) {
   SAY("an operator forgets node %d", id), ++tallies["forgets"];
   ++log.number, log.absent &= ~Bit(id), ghost_forgotten |= Bit(id);
   if (On(kForgetRaisesFloor)) log.floor = std::max(log.floor, log.absent_since[id]);
+  log.absent_since[id] = 0;
   WriteViews(server, std::move(log));
 }
 

@@ -13,13 +13,18 @@ void World::FollowMap(Server& server, bool with_views) {
   });
   if (!with_views && form == kViewByServer) return;  // It inherits from the latest views of another group.
   bool news = false;
+  const LogPtr& latest = server.groups[GroupOf(server)].latest;
   for (int shard = 0; shard < shards; ++shard) {
     if (!owns(shard) || server.tenures.contains(shard)) continue;
     Tenure& tenure = server.tenures[shard] = {server.map.epoch[shard], ++unique, now};
     tenure.head = tenure.draft = server.map.heads[shard];
     if (form == kViewByServer) Inherit(server, shard, tenure.draft);
     tenure.synced_at.fill(now), news = true, ++tallies["takeovers"];
+    if (latest && form == kOneView) tenure.inherited = On(kInheritStays) ? latest->number : 0;
   }
+  // A node whose lease has outlasted `recover` begins its first stay with its shards current.
+  if (latest && (latest->members() & Bit(kNameless)) && On(kInheritCarriedStays))
+    for (auto& [shard, tenure] : server.tenures) tenure.inherited = std::max(tenure.inherited, latest->number);
   for (int seat = 0; seat < seats && news; ++seat)
     if (Hears(server, seat)) Pulse(server, seat, true);
 }
@@ -128,6 +133,20 @@ void World::AdvanceTenure(Server& server, int shard) {
   });
 }
 
+// The members that this owner has yet to sync, and that no other can have. A change need not wait for them,
+// so a node that reaches only other servers holds nothing up.
+Set World::NotCurrent(const Server& server, const Tenure& tenure) const {
+  const ViewLog& log = *server.groups[GroupOf(server)].latest;
+  Set nodes = 0;
+  ForEach(log.members() & ~Bit(kNameless), [&](int id) {
+    const bool synced = tenure.nodes.contains(id) && tenure.nodes.at(id).stay == log.stay[id];
+    const bool latecomer = !log.on_roster_since[id] && !log.absent_since[id];
+    if (log.stay[id] > tenure.inherited && !(synced && On(kAwaitSynced)) && !(latecomer && On(kAwaitLatecomers)))
+      nodes |= Bit(id);
+  });
+  return nodes;
+}
+
 void World::AdvanceRemove(Server& server, int shard, int object) {
   Tenure& tenure = server.tenures[shard];
   const Server::Group& group = server.groups[GroupOf(server)];
@@ -137,6 +156,8 @@ void World::AdvanceRemove(Server& server, int shard, int object) {
     for (const auto& [id, node] : tenure.nodes) holders |= node.may_hold & Bit(object) ? Bit(id) : 0;
     for (const auto& [from, view] : tenure.head.inherited) members |= view.members;
     const Set absent = holders & (latest.absent | counted.absent | tenure.head.absent | members);
+    const Set not_current = NotCurrent(server, tenure);
+    members &= ~not_current;
     bool below_floor = true, needs_tombstone = false;
     ForEach(absent, [&](int id) {
       const int since = std::max(latest.absent_since[id], counted.absent_since[id]);
@@ -145,7 +166,7 @@ void World::AdvanceRemove(Server& server, int shard, int object) {
     });
     if (!below_floor) server.wants_floor_at = now;  // In time for the entry that retires the view.
     if (holders & members) {
-      if (On(kAwaitMembers) || (holders & latest.latest().members)) return;
+      if (On(kAwaitMembers) || (holders & members & latest.latest().members)) return;
     } else if (!below_floor && On(kFloorBeforePassing)) {
       return;
     }
@@ -189,8 +210,9 @@ void World::Trim(Server& server, int shard) {
   head.base = head.tombstones.front().second, head.tombstones.erase(head.tombstones.begin());
   const ViewLog& log = *server.groups[GroupOf(server)].counted;
   int passed = log.number;
-  ForEach(log.absent, [&](int id) {
-    if ((tenure.epoch << 12 | tenure.synced_at[id]) > head.base && On(kPassedByBase))
+  const Set returned = On(kPassedForReturned) ? NotCurrent(server, tenure) : 0;
+  ForEach(log.absent | returned, [&](int id) {
+    if (log.absent_since[id] && (tenure.epoch << 12 | tenure.synced_at[id]) > head.base && On(kPassedByBase))
       passed = std::min(passed, log.absent_since[id] - 1);
   });
   head.passed = std::max(head.passed, passed);

@@ -140,6 +140,7 @@ struct Node {
 
 struct Tenure {
   int epoch = 0, term = 0, began = 0;
+  int inherited = kNever;  // In a stay that began after this entry, no earlier owner has synced a node.
   bool open = false, begun = false;
   Head head, draft;
   enum { kQuiet, kWriting, kWitnessing } logging = kQuiet;

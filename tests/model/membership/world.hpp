@@ -83,6 +83,7 @@ struct World {
   void FillItems(Server& server, int seat, Message& pulse);
   void TakeItem(Server& server, int seat, const Item& item);
   void AdvanceTenure(Server& server, int shard);
+  Set NotCurrent(const Server& server, const Tenure& tenure) const;
   void AdvanceRemove(Server& server, int shard, int object);
   void Append(Server& server, int shard, Head head);
   void Put(Server& server, int shard);
