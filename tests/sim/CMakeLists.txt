@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS world/*.cc check/*.cc random/*.cc)
-add_library(sim STATIC ${sources} operator.cc pool.cc simulation.cc)
+add_library(sim STATIC ${sources} operator.cc pool.cc simulation.cc stored_views.cc)
 target_include_directories(sim PUBLIC .)
 target_link_libraries(sim PUBLIC rangewell_node rangewell_meta rangewell_client)
 

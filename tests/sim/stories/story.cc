@@ -67,6 +67,22 @@ std::string Story::HeadCell(const std::string& key) {
 
 wire::LogHead Story::Head(const std::string& key) { return HeadAt(sim->ledger(), HeadCell(key)); }
 
+const meta::ViewLog& Story::Views() {
+  static const meta::ViewLog none = meta::ViewLog::FirstOf({});
+  const meta::ViewLog* views = stored_views_.In(sim->ledger().contents(), sim->Map().generation());
+  return views != nullptr ? *views : none;
+}
+
+int64_t Story::AbsentRuns() {
+  return std::ranges::count_if(Views().roster(), [](const auto& run) { return run.second.absent(); });
+}
+
+int64_t Story::AbsentRuns(const std::string& key) {
+  return std::ranges::count_if(Views().roster(), [passed = Head(key).passed()](const auto& run) {
+    return run.second.absent() && run.second.absent_since > passed;
+  });
+}
+
 uint64_t Story::Total(uint64_t meta::Stats::*counter) {
   uint64_t total = 0;
   for (const Program& meta : sim->metas()) total += meta.running() ? meta.meta->stats().*counter : 0;
@@ -81,22 +97,20 @@ void Story::RestartMetas(Duration outage) {
 
 void Story::MakeAbsent(Program& node) {
   sim->Pause(node);
-  UntilAbsent();
+  UntilAbsent(node);
 }
 
 void Story::MakeAbsentAndUnknown(Program& node) {
   sim->Pause(node);
   RestartMetas();
-  UntilAbsent();
+  UntilAbsent(node);
 }
 
-void Story::UntilAbsent() {
-  for (uint32_t shard = 0; shard < sim->shape().shards; ++shard) {
-    Until([&] {
-      const wire::LogHead head = HeadAt(sim->ledger(), meta::keys::Head(shard));
-      return head.views_size() == 1 && head.absences_size() > 0;
-    });
-  }
+void Story::UntilAbsent(const Program& node) {
+  const auto is_its_run = [&](const auto& run) {
+    return run.second.absent() && run.second.name.incarnation() == node.node->traffic().incarnation;
+  };
+  Until([&] { return Views().views().size() == 1 && std::ranges::any_of(Views().roster(), is_its_run); });
   sim->RunFor(2s);  // It has then also been silent for a lease.
 }
 

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "simulation.h"
+#include "stored_views.h"
 
 namespace rangewell::sim {
 
@@ -39,6 +40,11 @@ class Story : public testing::TestWithParam<int> {
   // The ledger's key for the head of the log of the key's shard, and what the ledger now has there.
   std::string HeadCell(const std::string& key);
   wire::LogHead Head(const std::string& key);
+  // The view log in the ledger, and how many runs it has as absent, with the nameless as one.
+  const meta::ViewLog& Views();
+  int64_t AbsentRuns();
+  // Only those for which the key's shard still logs tombstones.
+  int64_t AbsentRuns(const std::string& key);
   // One of their counters, summed over the meta servers that are running.
   uint64_t Total(uint64_t meta::Stats::*counter);
 
@@ -86,8 +92,9 @@ class Story : public testing::TestWithParam<int> {
   std::optional<Simulation> sim;
 
  private:
-  void UntilAbsent();
+  void UntilAbsent(const Program& node);
 
+  StoredViews stored_views_;
   std::vector<Network::ObstacleId> cuts_;
 };
 

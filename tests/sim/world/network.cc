@@ -164,6 +164,7 @@ void Network::ResetConnections(int place, uint64_t percent) {
 }
 
 Instant Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
+  if (on_send) on_send(from, to, bytes);
   if (Shaped(from, to)) return SendShaped(from, to, bytes, std::move(arrive));
   Instant sent = scheduler_.now();
   if (from.host != to.host) sent = uplinks_[from.host].Carry(sent, bytes, RateOf(from.host), 0s);

@@ -108,6 +108,8 @@ class Network {
   // damage.
   std::function<void(Place from, const void* source, std::span<char> copy)> tap;
 
+  std::function<void(Place from, Place to, size_t bytes)> on_send;
+
   // Sees every read from a socket.
   struct Read {
     Place from, to;

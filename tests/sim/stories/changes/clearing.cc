@@ -101,10 +101,8 @@ TEST_P(Clearing, ANodeThatBecameAbsentDuringItBringsNothingBackMuchLater) {
   sim->Pause(holder);
   RestartMetas();
   Clear();
-  // The first tombstone hides a floor that is too low, for as long as the log's head or a witness has it.
-  const wire::LogHead head = Head("k");
-  ASSERT_EQ(head.absences_size(), 1);
-  EXPECT_GE(wire::StampOf(head.floor()), wire::StampOf(head.absences(0).left()));
+  ASSERT_EQ(AbsentRuns("k"), 1);
+  for (const auto& [hash, run] : Views().roster()) EXPECT_GE(Views().floor(), run.absent_since);
   if (GetParam() > 4) sim->RunFor(30s);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({}), RestartMetas(), Recover();
   sim->RunFor(30s);

@@ -642,7 +642,7 @@ TEST_P(Disks, OfSeveralNodesAreEachJudgedByTheirOwnLabel) {
   sim->RunFor(kCheckpointed);
   StartFromBackup(node);
   if (GetParam() > 2) {
-    Until([&] { return Head("k").views().rbegin()->size() == 3; });
+    Until([&] { return Views().latest().voters.size() == 3; });
     CutFromMetas(node);
     sim->RunFor(kLabelled);
     Restart(node);

@@ -81,7 +81,7 @@ TEST_P(Takeover, ANodeThatDiedLongAgoDelaysNoRemove) {
   sim->Kill(Standby("k"));  // Then only the nodes can close the view.
   sim->Kill(*Holders("k")[0]);
   sim->RunFor(30s);
-  EXPECT_EQ(Head("k").views_size(), 1);
+  EXPECT_EQ(Views().views().size(), 1);
   PlacementToClient1();
   KillOwner();
   ExpectPromptRemove();

@@ -61,7 +61,7 @@ TEST_P(Story, ALogThatOverflowsCostsOnlyTheAbsentNodeItsShardAndBringsNothingBac
   EXPECT_TRUE(Remove("removed").yes);
   for (int round = 0; round < 3; ++round, sim->RunFor(kLeaseWait + 2s)) EXPECT_EQ(Flood(*sim, 60), 60);
   EXPECT_LE(CellsUnder(*sim, meta::keys::kTombstones), 4);
-  EXPECT_EQ(Head("k").absences_size(), 0);
+  EXPECT_EQ(AbsentRuns("k"), 0);
   const uint64_t tombstones = Total(&meta::Stats::tombstones);
   EXPECT_EQ(Flood(*sim, 10), 10);
   EXPECT_EQ(Total(&meta::Stats::tombstones), tombstones);

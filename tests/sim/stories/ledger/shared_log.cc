@@ -30,7 +30,7 @@ class SharedLog : public Story {
   void ForgetAllButTheReceipts() {
     BeginWithAKnownSleeper();
     ChangeManyOtherKeys(*sim);
-    ASSERT_EQ(Head("k").absences_size(), 0);
+    ASSERT_EQ(AbsentRuns("k"), 0);
     ASSERT_EQ(ReceiptCells().size(), 1U);
   }
 
@@ -131,7 +131,7 @@ TEST_P(SharedLog, ANodeIsStillBehindAfterAnInventoryThatBrokeOff) {
   ASSERT_FALSE(ReceiptCells().empty());
   Slow(sleeper->id(), sim->metas()[0].id(), 400ms);
   sim->Resume(*sleeper);
-  Until([&] { return Head("k").views().rbegin()->size() == 3; });
+  Until([&] { return Views().latest().voters.size() == 3; });
   sim->RunFor(300ms);  // Its mark has arrived, and it has been asked to list.
   ASSERT_TRUE(sleeper->node->store().Find(version));
   sim->Kill(sim->metas()[0], /*lose_power=*/true);

@@ -19,8 +19,7 @@ TEST_P(ClosedViews, OneDeathOfFourHoldsNothingUpJustAfterThePoolHasGrown) {
   sim->Kill(sim->metas()[0], /*lose_power=*/true);
   sim->Kill(sim->nodes()[0], /*lose_power=*/true);
 
-  EXPECT_TRUE(
-      sim->RunUntil([&] { return Head("k").views_size() == 1 && Head("k").absences_size() == 1; }, 30s));
+  EXPECT_TRUE(sim->RunUntil([&] { return Views().views().size() == 1 && AbsentRuns("k") == 1; }, 30s));
   EXPECT_TRUE(Put("k").yes);
 }
 
@@ -34,7 +33,7 @@ TEST_P(ClosedViews, NorIfItGrewOnlyAfterItsFirstViewHadClosed) {
   Read("k");  // The client learns of that server.
   sim->Kill(sim->metas()[0], /*lose_power=*/true);
   sim->Kill(sim->nodes()[0], /*lose_power=*/true);
-  EXPECT_TRUE(sim->RunUntil([&] { return Head("k").views_size() == 1; }, 30s));
+  EXPECT_TRUE(sim->RunUntil([&] { return Views().views().size() == 1; }, 30s));
 }
 
 // After a wipe nobody can name the members of the earlier views, so no successor of theirs would count.
@@ -60,7 +59,7 @@ TEST_P(ClosedViews, AViewWithoutNamesClosesOnceEveryNodeRunsAgain) {
   sim->Kill(Owner("k"), /*lose_power=*/true);
   sim->ReplaceLedger({});
   Recover();
-  Until([&] { return Head("k").views_size() > 0; });
+  Until([&] { return Head("k").generation() == sim->Map().generation().id(); });
   for (Program& node : sim->nodes()) sim->Kill(node, /*lose_power=*/true), sim->Start(node);
   for (Program& meta : sim->metas()) {
     if (meta.running()) Restart(meta);

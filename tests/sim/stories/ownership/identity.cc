@@ -1,7 +1,6 @@
 // Every server takes a node for the same one, whatever each has seen of it, and knows its latest run.
 #include "base/ids.h"
-#include "meta/log/cell_checksum.h"
-#include "meta/log/ledger_keys.h"
+#include "meta/views/view_cells.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -40,36 +39,29 @@ class Identity : public Story {
   }
 
   int64_t AbsentRunsOf(const Program& node, const std::string& key) {
-    const wire::LogHead head = Head(key);
-    int64_t runs = 0;
-    for (const auto& [cell, value] : sim->ledger().contents().cells) {
-      wire::NodeNames names;
-      if (!cell.starts_with(meta::keys::kLists) || !meta::ParseChecked({cell, value}, names)) continue;
-      for (const auto& absence : head.absences()) {
-        if (cell == meta::keys::List(meta::keys::MakerOfList(cell), absence.nodes()))
-          runs += std::ranges::count(names.nodes(), node.address, &wire::NodeName::address);
-      }
-    }
-    return runs;
+    return std::ranges::count_if(Views().roster(), [&](const auto& run) {
+      return run.second.name.address() == node.address && run.second.absent() &&
+             run.second.absent_since > Head(key).passed();
+    });
   }
 
-  // As release 0.2.0 could, every list in the ledger names an earlier run of the node beside the present one.
+  // As the lists of release 0.2.0 could, the view log names another run of the node beside the present one.
   void ListTwice(const Program& node, Incarnation earlier) {
+    wire::ViewSnapshot snapshot = Views().Snapshot();
+    wire::ViewSnapshot::Run& twin = *snapshot.add_runs();
+    twin.mutable_name()->set_address(node.address);
+    twin.mutable_name()->set_incarnation(earlier);
+    twin.set_absent_since(Views().number());
+    const meta::ViewLog log = meta::ViewLog::Of(Views().generation(), snapshot).value();
+    std::vector<ledger::Cell> cells = meta::SnapshotCells(log);
+    wire::ViewLogHead head;
+    *head.mutable_snapshot() = log.position();
+    head.set_snapshot_parts(static_cast<uint32_t>(cells.size()));
+    cells.push_back(meta::HeadCell(log, head));
     LedgerService::Contents contents = sim->ledger().contents();
-    int lists = 0;
-    for (auto& [key, value] : contents.cells) {
-      wire::NodeNames names;
-      if (!key.starts_with(meta::keys::kLists) || !meta::ParseChecked({key, value}, names)) continue;
-      const auto name = std::ranges::find(names.nodes(), node.address, &wire::NodeName::address);
-      if (name == names.nodes().end()) continue;
-      wire::NodeName twin = *name;
-      twin.set_incarnation(earlier);
-      *names.add_nodes() = twin;
-      value = *meta::CheckedCell(key, names).value;
-      ++lists;
-    }
-    EXPECT_GT(lists, 0);
+    for (const ledger::Cell& cell : cells) contents.cells[cell.key] = cell.value.value();
     sim->ledger().Replace(std::move(contents));
+    EXPECT_EQ(Views().roster().size(), sim->nodes().size() + 1);
   }
 
  private:
@@ -112,7 +104,7 @@ TEST_P(Identity, ALedgerThatListsANodeTwiceCostsItNothing) {
 
   EXPECT_FALSE(sim->on_call().IsNeeded());
   sim->RunFor(11min);
-  for (const std::string& key : keys) EXPECT_EQ(Head(key).absences_size(), 0);
+  for (const std::string& key : keys) EXPECT_EQ(AbsentRuns(key), 0);
   ExpectFoundAndThenRemoved(keys);
 }
 

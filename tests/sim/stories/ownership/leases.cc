@@ -311,7 +311,7 @@ TEST_P(Leases, ARemoveWaitsOutTheLastRenewalOfAViewThatHasClosed) {
   for (Program* node : beyond) {
     if (node != &crosser) Cut(*node, *owner);  // It answers polls until it has the owner's view.
   }
-  Until([&] { return Head("k").views().rbegin()->size() == 2; });
+  Until([&] { return Views().latest().voters.size() == 2; });
   sim->RunFor(200ms);
   ASSERT_TRUE(Served());
   EXPECT_CODE(Remove("k"), kOk);
@@ -427,7 +427,7 @@ TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsOneTombstoneAndBringsNothi
   EXPECT_CODE(Remove("k"), kOk);
   sim->RunFor(2s);
   EXPECT_EQ(Total(&Stats::tombstones), 1);
-  EXPECT_EQ(Head("k").absences_size(), 1);
+  EXPECT_EQ(AbsentRuns("k"), 1);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({});
   sim->Resume(*holder);
   GetParam() % 2 == 0 ? ExpectNeverServedThroughARecovery() : ExpectNeverServed();
@@ -444,7 +444,7 @@ TEST_P(Leases, AForgottenNodeLeavesTheLogWhenTheSleeperIsBack) {
   sim->Resume(*holder);
   sim->RunFor(20s);
   EXPECT_TRUE(Served());
-  EXPECT_EQ(Head("k").absences_size(), 0);
+  EXPECT_EQ(AbsentRuns("k"), 0);
 }
 
 TEST_P(Leases, ForgettingTheAbsentEndsTheWaitForARestart) {

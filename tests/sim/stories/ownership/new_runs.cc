@@ -104,7 +104,7 @@ TEST_P(NewRuns, NothingWaitsForARunThatLeftOnlyItsDisks) {
   EXPECT_CODE(Read("k"), kOk);
   EXPECT_CODE(Read(in_memory), kMiss);
   EXPECT_TRUE(sim->Await(sim->Remove(0, "k", 1s)).yes);
-  EXPECT_EQ(Head("k").absences_size(), 0);
+  EXPECT_EQ(AbsentRuns("k"), 0);
 }
 
 TEST_P(NewRuns, AnUnknownRunCostsTombstonesForTenMinutes) {
@@ -119,7 +119,7 @@ TEST_P(NewRuns, AnUnknownRunCostsTombstonesForTenMinutes) {
   const uint64_t before = Total(&Stats::tombstones);
   ChangeAKey();
   EXPECT_EQ(Total(&Stats::tombstones), before);
-  EXPECT_EQ(Head("k").absences_size(), 0);
+  EXPECT_EQ(AbsentRuns("k"), 0);
 }
 
 TEST_P(NewRuns, ADriveOutlastsTheRunThatHadIt) {
@@ -128,7 +128,7 @@ TEST_P(NewRuns, ADriveOutlastsTheRunThatHadIt) {
   const std::vector<Medium> left_out = std::exchange(holder.media, {});
   sim->Start(holder);
   for (int minute = 0; minute < 13; ++minute) ChangeAKey(), sim->RunFor(1min);
-  EXPECT_EQ(Head("k").absences_size(), 0);
+  EXPECT_EQ(AbsentRuns("k"), 0);
   EXPECT_EQ(Owner("k").meta->Describe().drives_left_out_size(), 1);
 
   sim->Kill(holder);
