@@ -64,7 +64,7 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
                     first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
                   },
               .on_stale_lease = [this,
-                                 &first_loop] { first_loop.Post([this] { owner_links_->RenewLeases(); }); },
+                                 &first_loop] { first_loop.Post([this] { owner_links_->SendHeartbeats(); }); },
               .on_frequent_read =
                   [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); }},
              config.eviction_policy),
@@ -138,7 +138,7 @@ Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config co
   if (!shares && access::KeysOf(config.credentials)->secrets) (*arena)->ForbidLoansToKernel();
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config));
-  node->store_.leases().Set(std::array{kLongAgo});
+  node->store_.leases().SetEnd(kLongAgo);
   if (!config.disks.drives.empty()) node->store_.AddDrives(config.disks, first_loop.Random());
   node->store_.SetAdopting(true);
   auto listener = first_loop.Listen(config.listen, loops,

@@ -54,6 +54,16 @@ const wire::Message* InventoryStream::Answered(Store& store, size_t shard_count,
   return Next(store, shard_count, now);
 }
 
+void InventoryStream::Cancel(const std::set<uint32_t>& shards) {
+  const auto cancelled = [&](const auto& shard) { return shards.contains(shard.first); };
+  std::erase_if(waiting_, cancelled);
+  std::erase_if(behind_, cancelled);
+  if (listing_.empty()) return;
+  for (wire::Inventory::Shard& shard : *message_.mutable_inventory()->mutable_shards()) {
+    if (shards.contains(shard.index())) shard.set_term(listing_.at(shard.index()) = 0);
+  }
+}
+
 const wire::Message* InventoryStream::Next(Store& store, size_t shard_count, Time now) {
   const bool first = listing_.empty();
   if (first) {

@@ -21,6 +21,9 @@ class InventoryStream {
                            Time now);
   const wire::Message* Answered(Store& store, size_t shard_count, Time now);
 
+  // Their attachments have ended. What is left of a pass must not stand for the inventory of the next.
+  void Cancel(const std::set<uint32_t>& shards);
+
   // Before their shard is added. See behind_replicas.h.
   void NoteBehind(uint32_t shard, const std::vector<Version>& versions) {
     behind_[shard].insert(versions.begin(), versions.end());

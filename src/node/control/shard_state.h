@@ -1,4 +1,5 @@
-// What a node remembers of one shard: whom it obeys, until when it may serve, and how far the log had got.
+// What a node remembers of one shard: whom it obeys, whether it has missed a change, and how far the log had
+// got.
 #pragma once
 
 #include <optional>
@@ -16,22 +17,16 @@ class ShardState {
   // With `damaged`, replicas may be missing that were not evicted.
   ShardState(const kept::Shard& saved, bool damaged);
   kept::Shard Save() const;
-  // It has no lease, and no poll can give it one. But it still votes, so that other nodes keep theirs.
-  ShardState Rejoined(const kept::Shard& joined) const;
-
-  // In a later generation. It has no view, but keeps its lease, which the new owner waits for or extends.
-  ShardState Entered(const kept::Shard& entered) const;
-  wire::NodeRoll::Shard Roll(Time now) const;
+  wire::NodeRoll::Shard Roll() const;
 
   uint64_t epoch() const { return epoch_; }
   uint64_t term() const { return term_; }
-  uint64_t view() const { return view_; }  // Its tag.
+  bool current() const { return current_; }  // An owner has synced it in the node's present stay.
   bool from_disk() const { return from_disk_; }
   bool only_from_disk() const { return from_disk_ && !memory_synced_; }
-  Time lease_ends() const;
-  // When it asked for its last lease that followed an inventory of this attachment.
+  // When it asked for its last grant that followed the sync of this attachment.
   Time synced_at() const { return synced_at_; }
-  bool LeaseIsOverdue(Time now) const;
+  bool listing_began() const { return stage_ != Stage::kAttached; }  // In this attachment.
 
   // `server` tells the node's streams apart. Gives the report for that server.
   wire::ShardReport Attach(uint64_t server, const wire::ShardNews& news, Time now);
@@ -39,26 +34,26 @@ class ShardState {
   void NoteClaim(uint64_t server, Time until);
   void Release(uint64_t server);
 
-  // These three are for what the attached owner says. Leases count from `asked`.
+  // These four are for what the attached owner says. All but the first come with a grant.
   void TakeNews(const wire::ShardNews& news);
-  void TakeLease(Time asked, int64_t owner_clock_ns);
-  void ExtendLease(Time asked, Time now);  // Unless it has run out.
-  void TakeRenewal(uint64_t view, Time asked);
+  // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
+  // If it has kept memory beside disks that are yet to be judged, the answer is for that memory.
+  bool BeginInventory(const wire::ShardNews& news);
+  bool Sync();  // False unless an inventory has begun.
+  void NoteGrant(Time asked, int64_t owner_clock_ns);
   // Nothing if the owner has been told how far the node has come.
   std::optional<wire::ShardReport> TakeProgress();
 
-  // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
-  // If it has kept memory beside disks that are yet to be judged, the answer is for that memory.
-  bool BeginInventory(const wire::ShardNews& news, Time now);
+  void EndStay() { current_ = false; }
+  // The node has been off the roster. Says whether it must drop the shard, which is then as good as new.
+  bool ForfeitAsStranger();
   // Of the oldest label on the drives that take labels, if there are any.
   void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
   // Replicas that were put in that epoch, or before, may be missing though they were not evicted.
   void NoteForgottenFailures(uint64_t epoch);
-  void EndLease() { granted_ = renewed_until_ = kLongAgo; }
 
  private:
-  void Reset();
-  void Grant(Time asked);
+  enum class Stage : uint8_t { kAttached, kListing, kSynced };
 
   uint64_t epoch_ = 0;  // The highest that it has accepted.
   uint64_t term_ = 0;
@@ -66,6 +61,7 @@ class ShardState {
   Time claimed_until_ = kLongAgo;
   bool listed_ = false;   // Until then no owner has given it anything.
   bool new_run_ = false;  // No replica set names this run yet, so none can miss what it drops.
+  bool current_ = false;
   uint64_t emptied_in_ = 0;
   Stamp synced_;
   Stamp last_lease_;        // The same, but it is never raised to a base.
@@ -75,16 +71,9 @@ class ShardState {
   std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
 
-  uint64_t view_ = 0;
-  Duration outage_limit_{};
-  Time granted_ = kLongAgo;  // When it asked for its last lease from an owner.
-  Time renewed_until_ = kLongAgo;
+  // These last for one attachment.
+  Stage stage_ = Stage::kAttached;
   Time synced_at_ = kLongAgo;
-
-  // These last for one attachment, and are indexes in its log.
-  uint64_t offered_view_ = 0;
-  Duration offered_limit_{};
-  uint64_t held_view_ = 0;
   bool unreported_ = false;
 };
 

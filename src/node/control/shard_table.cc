@@ -1,16 +1,16 @@
 #include "node/control/shard_table.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "wire/fields.h"
 
 namespace rangewell::node {
 namespace {
 
-void BeginInventory(ShardState& state, const wire::ShardNews& news, Time now, ShardTable::Effects& effects) {
-  if (now >= state.lease_ends()) effects.without_relays.insert(news.index());
-  const Behind behind{state.BeginInventory(news, now), state.only_from_disk(),
-                      wire::StampOf(news.list_from())};
+void BeginInventory(ShardState& state, const wire::ShardNews& news, ShardTable::Effects& effects) {
+  if (!state.current()) effects.without_relays.insert(news.index());
+  const Behind behind{state.BeginInventory(news), state.only_from_disk(), wire::StampOf(news.list_from())};
   if (news.takes_receipts()) {
     if (behind.missed_changes || state.from_disk()) effects.behind[news.index()] = behind;
   } else if (behind.missed_changes) {
@@ -23,68 +23,154 @@ void BeginInventory(ShardState& state, const wire::ShardNews& news, Time now, Sh
 
 }  // namespace
 
-ShardTable::ShardTable(const kept::Control& saved, bool damaged) {
-  for (const kept::Shard& shard : saved.shards()) shards_.push_back({ShardState(shard, damaged)});
+ShardTable::ShardTable(size_t shards) : shards_(shards) {
+  if (shards == 0) return;
+  std::vector<uint32_t>& unattached = servers_[0].shards = std::vector<uint32_t>(shards);
+  std::iota(unattached.begin(), unattached.end(), 0);
+}
+
+ShardTable::ShardTable(const kept::Control& saved, bool damaged) : ShardTable(saved.shards_size()) {
+  lease_ = Lease(saved);
+  Load(saved, damaged);
+}
+
+void ShardTable::Load(const kept::Control& saved, bool damaged) {
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    Move(index, 0);
+    shards_[index].state = ShardState(saved.shards(static_cast<int>(index)), damaged);
+  }
 }
 
 void ShardTable::Save(kept::Control& saved) const {
+  lease_.Save(saved);
   for (const Shard& shard : shards_) *saved.add_shards() = shard.state.Save();
 }
 
 void ShardTable::Rejoin(const kept::Control& joined) {
-  for (int i = 0; Shard & shard : shards_) shard = {shard.state.Rejoined(joined.shards(i++))};
+  lease_.TakeMark(joined.mark());
+  Load(joined, /*damaged=*/true);
 }
 
-void ShardTable::Enter(const kept::Control& entered) {
-  for (int i = 0; Shard & shard : shards_) shard = {shard.state.Entered(entered.shards(i++))};
+void ShardTable::Enter(const kept::Control& entered, Time now) {
+  lease_ = lease_.Entered(entered);
+  Load(entered, /*damaged=*/false);
+  if (now < lease_.ends()) return;
+  for (Shard& shard : shards_) shard.state.EndStay();
 }
 
 void ShardTable::AddTo(wire::NodeRoll& roll, Time now) const {
-  for (const Shard& shard : shards_) *roll.add_shards() = shard.state.Roll(now);
+  lease_.AddTo(roll, now);
+  for (const Shard& shard : shards_) *roll.add_shards() = shard.state.Roll();
 }
 
-size_t ShardTable::CountUnattached() const { return std::ranges::count(shards_, 0, &Shard::server); }
+const std::vector<uint32_t>& ShardTable::ShardsOf(uint64_t server) const {
+  static const std::vector<uint32_t> none;
+  const auto found = servers_.find(server);
+  return found != servers_.end() ? found->second.shards : none;
+}
+
+std::vector<bool> ShardTable::Current() const {
+  std::vector<bool> current;
+  current.reserve(shards_.size());
+  for (const Shard& shard : shards_) current.push_back(shard.state.current());
+  return current;
+}
+
+Time ShardTable::OldestSync() const {
+  Time oldest = servers_.empty() ? kLongAgo : kNever;
+  for (const auto& [number, server] : servers_) oldest = std::min(oldest, server.oldest_sync);
+  return oldest;
+}
 
 ShardState* ShardTable::AttachedTo(uint64_t server, uint32_t shard) {
   return shard < shards_.size() && shards_[shard].server == server ? &shards_[shard].state : nullptr;
 }
 
+void ShardTable::Move(uint32_t shard, uint64_t server) {
+  const uint64_t before = std::exchange(shards_[shard].server, server);
+  if (before == server) return;
+  std::vector<uint32_t>& from = servers_.at(before).shards;
+  from.erase(std::ranges::lower_bound(from, shard));
+  if (from.empty()) servers_.erase(before);
+  std::vector<uint32_t>& to = servers_[server].shards;
+  to.insert(std::ranges::lower_bound(to, shard), shard);
+}
+
 ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat,
                                               Time now) {
   Effects effects;
+  const Time asked{Duration(heartbeat.node_clock_ns())};
+  lease_.TakeMark(heartbeat.mark());
+  const bool granted = TakeGrant(heartbeat.grant(), asked, now, effects);
+  if (heartbeat.lists_shards()) TakeShards(server, heartbeat, granted, now, effects);
+
+  const auto found = servers_.find(server);
+  if (found == servers_.end()) return effects;
+  Time& oldest_sync = found->second.oldest_sync = kNever;
+  for (const uint32_t index : found->second.shards) {
+    ShardState& state = shards_[index].state;
+    state.NoteClaim(server, asked + wire::FromMicros(heartbeat.confirmed_for_us()));
+    if (granted) state.NoteGrant(asked, heartbeat.clock_ns());
+    oldest_sync = std::min(oldest_sync, state.synced_at());
+    if (auto report = state.TakeProgress()) effects.reports[server].emplace_back(*report).set_index(index);
+  }
+  return effects;
+}
+
+// While a lease runs no change passes the node by, so its shards stay current. That is for a new generation.
+bool ShardTable::TakeGrant(const wire::Grant& grant, Time asked, Time now, Effects& effects) {
+  if (!lease_.Accepts(grant, asked, now)) return false;
+  const bool stranger = lease_.WasStranger(grant);
+  for (uint32_t index = 0; grant.stay() != lease_.stay() && index < shards_.size(); ++index) {
+    ShardState& state = shards_[index].state;
+    const bool was_current = state.current();
+    if (now >= lease_.ends()) state.EndStay();
+    const bool forfeited = stranger && state.ForfeitAsStranger();
+    if (forfeited) {
+      effects.without_relays.insert(index);
+      effects.emptied.insert(index);
+    }
+    // Its owner goes by what the node has told it.
+    if (forfeited || state.current() != was_current || state.listing_began())
+      Lapse(index, effects);
+    effects.current_changed = true;
+  }
+  lease_.TakeGrant(grant, asked);
+  return true;
+}
+
+void ShardTable::TakeShards(uint64_t server, const wire::MetaHeartbeat& heartbeat, bool granted, Time now,
+                            Effects& effects) {
   for (const wire::ShardNews& news : heartbeat.news()) {
     if (news.term() != 0 && news.index() < shards_.size()) Attach(server, news, now, effects);
     ShardState* state = AttachedTo(server, news.index());
     if (state == nullptr) continue;
     state->TakeNews(news);
-    if (news.has_list_from()) BeginInventory(*state, news, now, effects);
-  }
-
-  const Time asked{Duration(heartbeat.node_clock_ns())};
-  for (uint32_t index : heartbeat.leased()) {
-    ShardState* state = AttachedTo(server, index);
-    if (state == nullptr) continue;
-    if (state->from_disk()) effects.recovered.insert(index);
-    state->TakeLease(asked, heartbeat.clock_ns());
-  }
-  for (uint32_t index : heartbeat.extended()) {
-    if (ShardState* state = AttachedTo(server, index)) state->ExtendLease(asked, now);
-  }
-
-  for (uint32_t index = 0; index < shards_.size(); ++index) {
-    Shard& shard = shards_[index];
-    if (!std::ranges::binary_search(heartbeat.shards(), index)) {
-      shard.state.Release(server);
-      if (shard.server != server) continue;
-      shard.server = 0;
-      effects.detached.insert(index);
-    } else if (shard.server == server) {
-      shard.state.NoteClaim(server, asked + wire::FromMicros(heartbeat.confirmed_for_us()));
-      if (auto report = shard.state.TakeProgress())
-        effects.reports[server].emplace_back(*report).set_index(index);
+    if (!news.has_list_from()) continue;
+    if (!heartbeat.has_grant()) {
+      effects.to_list[news.index()] = state->term();  // A trial, whose items are ignored.
+    } else {
+      granted ? BeginInventory(*state, news, effects) : Lapse(news.index(), effects);
     }
   }
-  return effects;
+  for (const uint32_t index : heartbeat.synced()) {
+    ShardState* state = AttachedTo(server, index);
+    if (state == nullptr) continue;
+    const bool from_disk = state->from_disk();
+    effects.current_changed |= !state->current();
+    if (!granted || !state->Sync()) {
+      Lapse(index, effects);
+    } else if (from_disk) {
+      effects.recovered.insert(index);
+    }
+  }
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    if (std::ranges::binary_search(heartbeat.shards(), index)) continue;
+    shards_[index].state.Release(server);
+    if (shards_[index].server != server) continue;
+    Move(index, 0);
+    effects.detached.insert(index);
+  }
 }
 
 void ShardTable::Attach(uint64_t server, const wire::ShardNews& news, Time now, Effects& effects) {
@@ -103,34 +189,23 @@ void ShardTable::Attach(uint64_t server, const wire::ShardNews& news, Time now, 
     notice.set_kind(wire::ShardReport::SUPERSEDED);
     notice.set_epoch(news.epoch());
   }
-  shard.server = attached ? server : 0;
-  if (!attached || !news.reset()) return;
-  effects.without_relays.insert(news.index());
-  effects.emptied.insert(news.index());
+  Move(news.index(), attached ? server : 0);
+}
+
+void ShardTable::Lapse(uint32_t shard, Effects& effects) {
+  if (shards_[shard].server == 0) return;
+  wire::ShardReport& notice = effects.reports[shards_[shard].server].emplace_back();
+  notice.set_index(shard);
+  notice.set_term(shards_[shard].state.term());
+  notice.set_kind(wire::ShardReport::LAPSED);
+  Move(shard, 0);
+  effects.detached.insert(shard);
 }
 
 std::set<uint32_t> ShardTable::StreamClosed(uint64_t server) {
-  std::set<uint32_t> detached;
-  for (uint32_t index = 0; index < shards_.size(); ++index) {
-    if (shards_[index].server != server) continue;
-    shards_[index].server = 0;
-    detached.insert(index);
-  }
+  const std::set<uint32_t> detached(ShardsOf(server).begin(), ShardsOf(server).end());
+  for (const uint32_t index : detached) Move(index, 0);
   return detached;
-}
-
-wire::Vote ShardTable::Vote(const wire::Poll& poll) const {
-  wire::Vote vote;
-  vote.set_number(poll.number());
-  for (const Shard& shard : shards_) vote.add_views(shard.state.view());
-  return vote;
-}
-
-void ShardTable::TakeRenewal(const wire::Renewal& renewal) {
-  for (int i = 0; i < std::min(renewal.shards_size(), renewal.views_size()); ++i) {
-    if (renewal.shards(i) < shards_.size())
-      shards_[renewal.shards(i)].state.TakeRenewal(renewal.views(i), Time(Duration(renewal.node_clock_ns())));
-  }
 }
 
 void ShardTable::NoteLabel(const kept::Control* oldest) {
@@ -140,8 +215,8 @@ void ShardTable::NoteLabel(const kept::Control* oldest) {
                                             : std::nullopt);
 }
 
-std::map<uint64_t, std::vector<wire::ShardReport>> ShardTable::NoteForgottenFailures(uint64_t epoch) {
-  std::map<uint64_t, std::vector<wire::ShardReport>> reports;
+ShardTable::Reports ShardTable::NoteForgottenFailures(uint64_t epoch) {
+  Reports reports;
   if (std::exchange(forgotten_epoch_, epoch) == epoch) return reports;
   for (uint32_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = shards_[index];
@@ -151,28 +226,6 @@ std::map<uint64_t, std::vector<wire::ShardReport>> ShardTable::NoteForgottenFail
       reports[shard.server].emplace_back(*report).set_index(index);
   }
   return reports;
-}
-
-void ShardTable::EndLeases() {
-  for (Shard& shard : shards_) shard.state.EndLease();
-}
-
-std::vector<Time> ShardTable::LeaseEnds() const {
-  std::vector<Time> ends;
-  ends.reserve(shards_.size());
-  for (const Shard& shard : shards_) ends.push_back(shard.state.lease_ends());
-  return ends;
-}
-
-Time ShardTable::OldestSync() const {
-  Time oldest = shards_.empty() ? kLongAgo : kNever;
-  for (const Shard& shard : shards_)
-    oldest = std::min(oldest, shard.server != 0 ? shard.state.synced_at() : kLongAgo);
-  return oldest;
-}
-
-bool ShardTable::AnyLeaseIsOverdue(Time now) const {
-  return std::ranges::any_of(shards_, [&](const Shard& shard) { return shard.state.LeaseIsOverdue(now); });
 }
 
 }  // namespace rangewell::node

@@ -5,17 +5,17 @@
 #include "base/ids.h"
 #include "wire/fields.h"
 #include "wire/generation.h"
+#include "wire/pool_mark.h"
 
 namespace rangewell::node {
 namespace {
 
-bool IsAboveTheFloors(const kept::Control& control, const wire::Admissions& admissions) {
-  const auto above = [](const kept::Shard& shard, const wire::StampId& floor) {
-    return !shard.from_disk() && wire::StampOf(shard.synced()) >= wire::StampOf(floor) &&
-           shard.synced().epoch() == floor.epoch();
-  };
+bool IsAboveTheFloor(const kept::Control& control, const wire::Admissions& admissions) {
+  const auto missed_nothing = [](const kept::Shard& shard) { return shard.current() || !shard.listed(); };
   return !control.doubted() && control.pool().generation().id() == admissions.parent() &&
-         std::ranges::equal(control.shards(), admissions.floors(), above);
+         admissions.has_last_mark() && wire::Remembers(admissions.last_mark(), control.mark().position()) &&
+         control.leased_under() >= admissions.last_mark().floor() &&
+         std::ranges::all_of(control.shards(), missed_nothing);
 }
 
 }  // namespace
@@ -42,7 +42,7 @@ Entry EntryOf(const wire::Stock& stock, const kept::Control& control, const wire
   const wire::Admissions& admissions = server.admissions();
   const auto among = [&](const auto& names) { return std::ranges::count(names, stock.name()) > 0; };
   if (stock.shard_count() == server.shard_count()) {
-    if (among(admissions.proved()) || (stock.drive().empty() && IsAboveTheFloors(control, admissions)))
+    if (among(admissions.proved()) || (stock.drive().empty() && IsAboveTheFloor(control, admissions)))
       return Entry::kProved;
     if (among(admissions.kept())) return Entry::kKeptByOrder;
   }
@@ -53,6 +53,11 @@ void Enter(kept::Control& control, const wire::Generation& generation, Entry ent
   const bool is_later = control.pool().generation().id() != generation.id();
   control.clear_doubted();
   *control.mutable_pool()->mutable_generation() = generation;
+  if (is_later) {
+    control.clear_mark();
+    control.clear_stay();
+    control.clear_leased_under();
+  }
   for (kept::Shard& shard : *control.mutable_shards()) {
     shard.set_kept_by_order(entry == Entry::kKeptByOrder);
     if (!is_later) continue;

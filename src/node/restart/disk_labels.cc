@@ -170,6 +170,7 @@ std::optional<kept::Control> DiskLabels::Resume(const kept::Control& kept) {
       if (!joined) joined = kept;
       Merge(*joined->mutable_shards(i), label);
     }
+    if (joined) MergeMark(*joined, found.control);
   }
   return joined;
 }
@@ -188,6 +189,7 @@ std::optional<kept::Control> DiskLabels::Inherit(const kept::Pool& pool, int sha
     *shard.mutable_last_lease() = shard.synced();
     shard.set_new_run(true);
   }
+  for (const Found& found : taken_) MergeMark(inherited, found.control);
   return !taken_.empty() ? std::optional(inherited) : std::nullopt;
 }
 
@@ -273,6 +275,7 @@ void DiskLabels::TakeBack(Drive& drive) {
     held.control.mutable_shards(i)->set_from_disk(true);
     Merge(*joined.mutable_shards(i), held.control.shards(i));
   }
+  MergeMark(joined, held.control);
   taken_.push_back({.log = &log, .control = std::move(held.control), .replicas = held.listings.size()});
   hooks_.rejoin(joined);
   log.BeginReturn();

@@ -17,10 +17,13 @@ bool ReadEarlierFormat(kept::Shard& shard) {
   if (shard.has_hidden_last_lease()) shard.set_allocated_last_lease(shard.release_hidden_last_lease());
   if (shard.has_hold() && !shard.hold().ousted()) Lower(*shard.mutable_synced(), shard.hold().synced());
   if (shard.hold().has_label()) Lower(*shard.mutable_last_lease(), shard.hold().label());
-  if (shard.has_past()) {
-    shard.mutable_mark()->set_history(shard.past().history());
-    *shard.mutable_mark()->mutable_gaps() = shard.past().gaps();
-  }
+  // It may have had a floor and views, which no server takes.
+  wire::Mark mark;
+  if (shard.mark().has_position()) *mark.mutable_position() = shard.mark().position();
+  const wire::Mark& past = shard.has_past() ? shard.past() : shard.mark();
+  mark.set_history(past.history());
+  *mark.mutable_gaps() = past.gaps();
+  if (shard.has_mark() || shard.has_past()) *shard.mutable_mark() = std::move(mark);
   shard.clear_hold();
   shard.clear_changed_elsewhere();
   shard.clear_past();

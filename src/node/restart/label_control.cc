@@ -6,8 +6,14 @@ namespace rangewell::node {
 
 // A drive witnesses how far each log had got, but no roll call counts it as a member of any view.
 std::string EncodeLabelControl(kept::Control control) {
+  if (control.has_mark()) {
+    control.mutable_mark()->clear_history();
+    control.mutable_mark()->clear_has_this_node();
+  }
+  control.clear_stay();
+  control.clear_leased_under();
   for (kept::Shard& shard : *control.mutable_shards()) {
-    shard.mutable_mark()->clear_views();
+    shard.clear_current();
     shard.mutable_mark()->clear_history();
     shard.clear_kept_by_order();
   }

@@ -7,6 +7,7 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
   if (!shard.from_disk() || LastLeaseOf(label) < wire::StampOf(shard.synced()))
     *shard.mutable_synced() = label.last_lease();
   shard.set_from_disk(true);
+  shard.set_current(false);
   shard.set_listed(true);
   if (label.kept_by_order()) shard.set_kept_by_order(true);
   if (label.epoch() > shard.epoch()) {
@@ -18,9 +19,12 @@ void Merge(kept::Shard& shard, const kept::Shard& label) {
   const auto progress = [](const kept::Shard& of) {
     return std::pair(of.mark().position().epoch(), of.mark().position().index());
   };
-  if (progress(label) <= progress(shard)) return;
-  *shard.mutable_mark() = label.mark();
-  shard.mutable_mark()->clear_views();  // The process that wrote the label may still be running.
+  if (progress(label) > progress(shard)) *shard.mutable_mark() = label.mark();
+}
+
+void MergeMark(kept::Control& control, const kept::Control& label) {
+  if (label.mark().position().index() <= control.mark().position().index()) return;
+  *control.mutable_mark() = label.mark();
 }
 
 }  // namespace rangewell::node

@@ -10,5 +10,7 @@ inline Stamp LastLeaseOf(const kept::Shard& shard) { return wire::StampOf(shard.
 
 // The shard knows all that its latest label does, and may have missed any change since its earliest.
 void Merge(kept::Shard& shard, const kept::Shard& label);
+// The same for the pool's mark.
+void MergeMark(kept::Control& control, const kept::Control& label);
 
 }  // namespace rangewell::node

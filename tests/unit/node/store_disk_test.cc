@@ -244,7 +244,7 @@ TEST_F(StoreWithDisk, DamageInMemoryLeavesTheCopyOnADrive) {
 TEST_F(StoreWithDisk, NoObjectReturnsToMemoryWithoutALease) {
   Start(4 * kMiB, 64 * kMiB);
   PushOut(Put());
-  store_->leases().Set(std::array{kLongAgo});
+  store_->leases().SetEnd(kLongAgo);
   for (int i = 0; i < 3; ++i) {
     ASSERT_TRUE(store_->Open(VersionFor(0), Store::kRead).on_disk);
     RunDrives();

@@ -1,0 +1,82 @@
+// A node's streams to the meta servers: which it dials, and when it dials them again.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <ranges>
+
+#include "node/config.h"
+#include "node/control/inventory.h"
+#include "wire/channel.h"
+
+namespace rangewell::node {
+
+struct Link {
+  // It has lately answered, and takes this stream for the node's own.
+  bool InTouch(Time now) const;
+  void Send(const wire::Message& message) const {
+    if (channel) channel->Send(message);
+  }
+
+  uint64_t number = 0;  // For the ShardTable.
+  std::string address;
+  std::unique_ptr<wire::Channel> channel;  // Null while waiting to dial again.
+  bool answered = false;
+  bool unreachable = false;  // It cannot reach this node.
+  bool foreign = false;
+  wire::MetaHeartbeat heartbeat;  // The latest, if it is of this pool and release.
+  InventoryStream inventory;
+  Time swept_at = kLongAgo;  // It was then sent the losses of a full sweep, and a heartbeat.
+  Time uses_heard_at = kLongAgo;
+
+ private:
+  friend class MetaLinks;
+  std::unique_ptr<io::Timer> redial_;
+  std::vector<std::string> metas_;  // As it has listed them on this stream.
+  Time last_named_;                 // When a meta server was last known to list this one.
+  Time lost_at_;
+  std::string claims_;     // Those that it was dialed with.
+  std::string last_fate_;  // Why it closed last time.
+};
+
+class MetaLinks {
+ public:
+  struct Hooks {
+    std::function<void(Link&)> dialed;
+    std::function<void(Link&, wire::Message&)> on_message;
+    std::function<void(Link&)> closed;  // It may be forgotten straight afterwards.
+  };
+
+  MetaLinks(io::Loop& loop, const Config& config, Hooks hooks)
+      : loop_(loop), config_(config), hooks_(std::move(hooks)) {}
+
+  void Start();
+  void Stop(const wire::Message& farewell);
+
+  auto all() { return std::views::values(links_); }  // In the order of their addresses.
+  Link* Find(uint64_t number) const;
+
+  // The servers that this one has listed in a heartbeat. None means that they have not changed.
+  void TakeList(Link& link, const google::protobuf::RepeatedPtrField<std::string>& metas);
+  // Otherwise every node's streams would be closed under it when the old secret is withdrawn.
+  void FollowSecret();
+  void RedialAll(const std::string& why);
+
+ private:
+  void Add(const std::string& address);
+  void Dial(Link& link);
+  void Redial(Link& link, const std::string& why);
+  void Closed(Link& link, const std::string& why);
+  void ForgetList(Link& link);
+  std::string Claims() const;
+
+  io::Loop& loop_;
+  const Config& config_;
+  const Hooks hooks_;
+  std::map<std::string, Link> links_;
+  std::map<uint64_t, Link*> by_number_;
+  uint64_t last_number_ = 0;
+  Time last_answer_ = kLongAgo;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,107 @@
+#include "node/control/object_reports.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kReplicasPerSweep = 128;  // Readers wait meanwhile.
+constexpr Duration kBetweenSweeps = 50ms;
+constexpr int kRestPerRoundTrip = 3;
+// So an owner hears more than once a second of an object that is read twice a second, at whichever copies.
+constexpr Duration kReportFrequentReadsIn = 250ms;
+
+}  // namespace
+
+Link* ObjectReports::OwnerOf(const std::string& key) const {
+  return shards_.size() > 0 ? links_.Find(shards_.ServerOf(ShardOf(StableHash(key), shards_.size()))) : nullptr;
+}
+
+// A loss that no stream is attached for needs no report: the next inventory will lack it.
+std::vector<Link*> ObjectReports::SendLosses() {
+  std::map<uint64_t, wire::Message> reports;
+  for (Loss& loss : store_.TakeLosses()) {
+    const Link* link = OwnerOf(loss.key);
+    if (link == nullptr) continue;
+    wire::Message& report = reports[link->number];
+    wire::Losses::Loss& item = *report.mutable_losses()->add_losses();
+    item.set_key(std::move(loss.key));
+    wire::SetVersion(item.mutable_version(), loss.version);
+    item.set_evicted(loss.evicted);
+    item.set_relay(loss.relay);
+    if (report.losses().losses_size() == kMaxItemsPerReport) link->Send(std::exchange(report, {}));
+  }
+  std::vector<Link*> told;
+  for (const auto& [number, report] : reports) told.emplace_back(links_.Find(number))->Send(report);
+  return told;
+}
+
+void ObjectReports::AskForUsesSoon() {
+  if (!uses_timer_->pending())
+    uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { SendUses(/*ask=*/true); });
+}
+
+// If the key's owner is silent, any other server can pass a use on to the rest of the replica set.
+void ObjectReports::SendUses(bool ask) {
+  uses_timer_->Cancel();
+  const Time now = loop_.Now();
+  std::map<uint64_t, wire::Message> reports;
+  const Link* detour = nullptr;
+  for (const Link& link : links_.all()) {
+    if (ask && !shards_.ShardsOf(link.number).empty()) reports[link.number].mutable_uses();
+    if (link.InTouch(now)) detour = &link;
+  }
+  const auto add = [&](const Link& link, const Usage& usage, Incarnation holder) {
+    wire::Message& report = reports[link.number];
+    if (report.uses().uses_size() == kMaxItemsPerReport) link.Send(std::exchange(report, {}));
+    wire::Uses::Use& use = *report.mutable_uses()->add_uses();
+    use.set_key(usage.key);
+    wire::SetVersion(use.mutable_version(), usage.version);
+    use.set_reads(usage.reads);
+    use.set_for_holder(holder);
+  };
+  for (const Usage& usage : store_.TakeUsage()) {
+    const Link* owner = OwnerOf(usage.key);
+    if (owner != nullptr) add(*owner, usage, 0);
+    if (detour == nullptr || (owner != nullptr && owner->InTouch(now))) continue;
+    for (const Incarnation holder : usage.replica_set) {
+      if (holder != incarnation_) add(*detour, usage, holder);
+    }
+  }
+  for (const auto& [number, report] : reports) links_.Find(number)->Send(report);
+}
+
+void ObjectReports::TakeUses(Link& link, const wire::Uses& uses) {
+  for (const wire::Uses::Use& use : uses.uses()) {
+    store_.NoteUseElsewhere(wire::VersionOf(use.version()), use.reads(),
+                            use.touched() ? std::optional(use.followers()) : std::nullopt);
+  }
+  link.uses_heard_at = loop_.Now();
+  Time heard_until = shards_.ShardsOf(0).empty() ? loop_.Now() : kLongAgo;
+  for (const Link& owner : links_.all()) {
+    if (!shards_.ShardsOf(owner.number).empty()) heard_until = std::min(heard_until, owner.uses_heard_at);
+  }
+  store_.NoteUsesHeardUntil(heard_until);
+}
+
+// All of a pool's objects may expire together, and its lookups and heartbeats must not queue behind the news.
+// So after a full sweep the node waits until the owners have read its losses, and then rests for longer.
+void ObjectReports::SweepExpired(const std::function<std::vector<Link*>()>& flush) {
+  const Time now = loop_.Now();
+  const auto behind = [](const Link& link) {
+    return link.channel && Time(Duration(link.heartbeat.node_clock_ns())) < link.swept_at;
+  };
+  if (swept_at_ != kNever && std::ranges::none_of(links_.all(), behind))
+    sweeps_rest_until_ =
+        now + std::min(kRestPerRoundTrip * (now - std::exchange(swept_at_, kNever)), kHeartbeatInterval);
+  const bool may_drop = swept_at_ == kNever && now >= sweeps_rest_until_;
+  const Time next = store_.SweepExpired(may_drop ? kReplicasPerSweep : 0);
+  if (next == kNever) return sweep_timer_->Cancel();
+  if (may_drop && next <= now) {
+    for (Link* link : flush()) swept_at_ = link->swept_at = now;
+  }
+  const Time earliest = now < sweeps_rest_until_ ? sweeps_rest_until_ : now + kBetweenSweeps;
+  sweep_timer_->Set(std::max(next, earliest), [this, flush] { SweepExpired(flush); });
+}
+
+}  // namespace rangewell::node

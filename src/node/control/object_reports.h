@@ -1,0 +1,40 @@
+// Tells the owners what becomes of a node's replicas: which are read, which are lost, and which have expired.
+#pragma once
+
+#include "node/control/meta_links.h"
+#include "node/control/shard_table.h"
+
+namespace rangewell::node {
+
+class ObjectReports {
+ public:
+  ObjectReports(io::Loop& loop, Store& store, MetaLinks& links, const ShardTable& shards,
+                const Incarnation& incarnation)
+      : loop_(loop), store_(store), links_(links), shards_(shards), incarnation_(incarnation) {}
+
+  std::vector<Link*> SendLosses();  // Says to whom.
+
+  // A server sends the uses of this node's objects that it has heard of from elsewhere in answer to a report,
+  // and before each heartbeat. With `ask`, each owner gets a report, even if that is empty.
+  void SendUses(bool ask);
+  void AskForUsesSoon();
+  void TakeUses(Link& link, const wire::Uses& uses);
+
+  // `flush` sends the losses, and then a heartbeat to each server that has had any, and says to whom.
+  void SweepExpired(const std::function<std::vector<Link*>()>& flush);
+
+ private:
+  Link* OwnerOf(const std::string& key) const;
+
+  io::Loop& loop_;
+  Store& store_;
+  MetaLinks& links_;
+  const ShardTable& shards_;
+  const Incarnation& incarnation_;
+  std::unique_ptr<io::Timer> uses_timer_ = loop_.NewTimer();
+  std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
+  Time swept_at_ = kNever;  // As in a Link, until each such heartbeat has been answered.
+  Time sweeps_rest_until_ = kLongAgo;
+};
+
+}  // namespace rangewell::node
