@@ -231,6 +231,7 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
   node.was_long_unheard =
       !AnyRunAt(node.address(), [&](const NodeInfo& run) { return loop_.Now() < UnheardForALeaseAt(run); });
   node.channel = &channel;
+  node.connected_at = loop_.Now();
   node.forgotten = false;
   node.farewell = NodeInfo::kNone;
   node.succeeded_at = kNever;

@@ -53,7 +53,12 @@ struct NodeInfo {
   std::string host = {};  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
   uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.
+  Time connected_at = kLongAgo;
   Time heartbeat_at = kLongAgo;
+  Time granted = kLongAgo;       // This server's last grant to it counts from no later than this.
+  Time leased_until = kLongAgo;  // No lease from this server, by a grant or a poll, runs for longer.
+  uint64_t offered_stay = 0;     // That of the grant in this server's last heartbeat, if that had one.
+  bool stuck = false;            // It breaks off its inventories here: see Attachments::IsStuck.
   Farewell farewell = kNone;
   Time down_since = kLongAgo;
   bool was_long_unheard = false;  // As was every run at its address, by any server, when its stream opened.

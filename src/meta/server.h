@@ -11,8 +11,7 @@
 #include "meta/address_checks.h"
 #include "meta/config.h"
 #include "meta/forwarder.h"
-#include "meta/placement/quotas.h"
-#include "meta/shard_set.h"
+#include "meta/node_streams.h"
 #include "rangewell/status.h"
 #include "wire/acceptor.h"
 #include "wire/fields.h"
@@ -31,6 +30,7 @@ class Server {
   const Stats& stats() const { return stats_; }
   ledger::Space ledger_space() const { return ledger_.space(); }
   const Membership& membership() const { return *membership_; }
+  const Grants& grants() const { return *grants_; }
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
   // False from when it gives the key's shard up, which may be long before the map says so.
   bool Owns(const std::string& key) const { return shards_->Owns(key); }
@@ -38,9 +38,9 @@ class Server {
   bool HasInventory(const std::string& key, Incarnation node);
   // The ledger takes no entry of this server's logs, although it takes its renewals.
   bool logs_stalled() const { return shards_->logs_stalled(); }
-  uint64_t lease_renewals() { return shards_->polls().renewals(); }
+  uint64_t lease_renewals() const { return polls_->renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
-  std::set<std::string> UnprovedNodes() const;  // As in a Description.
+  std::set<std::string> UnprovedNodes() const { return nodes_->UnprovedNodes(); }  // As in a Description.
   // Its counts of objects are those of the latest census. It begins another, but does not wait for that.
   wire::Description Describe();
   // The same, with the figures of the tiers, and of the namespaces that `grant` names.
@@ -51,27 +51,18 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    NodeInfo* node = nullptr;              // If this is a node's stream.
-    std::optional<int64_t> node_clock_ns;  // In its latest heartbeat, even if it stays out.
-    bool follows_map = false;              // It has asked for the map.
-    // These are from that heartbeat too.
-    std::string node_address;
-    Incarnation incarnation = 0;
-    std::vector<uint64_t> apart;  // The names of its stocks.
-    bool has_unproved = false;
-    std::pair<uint64_t, Respond> roll_call;  // The one that it has yet to answer, with its id.
+    bool follows_map = false;  // It has asked for the map.
   };
 
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
+  void Assemble(ledger::Ledger& ledger);
   bool IsListed(const NodeInfo& node) const;
   void ReleaseDeparted();
   void FollowMap();
   wire::Message MapMessage() const;
   wire::PoolMap PublicMap() const;
-  bool Takes(const wire::NodeHeartbeat& heartbeat) const;
-  bool NoteSender(Peer& peer, const wire::NodeHeartbeat& heartbeat);
   void CallRoll(const wire::RollCall& call, const Respond& respond);
   wire::Message NoLedger() const { return wire::ResponseMessage(wire::NO_LEDGER, membership_->WhyHalted()); }
   void Accept(std::unique_ptr<io::Stream> stream);
@@ -79,7 +70,6 @@ class Server {
   void Send(uint64_t peer, uint64_t call, wire::Message message);
   void Handle(uint64_t peer, wire::Request& request);
   void TakeAnnouncement(const wire::Message& message, const Respond& respond);
-  void TakeUses(const NodeInfo& node, const wire::Uses& uses);
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond,
                     bool map_is_fresh = false);
@@ -88,11 +78,6 @@ class Server {
   void CheckDrain(const wire::Drain& drain, const Respond& respond);
   wire::Message Drain(const wire::Drain& drain);
   void Forget(const wire::Forget& forget, const Respond& respond);
-  void HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat);
-  void RefreshHeartbeat();
-  void SendHeartbeat(uint64_t peer);
-  void HeartbeatSoon(NodeId node);
-  void HandleReport(NodeInfo& node, wire::Message& message);
   wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader);
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 
@@ -103,22 +88,20 @@ class Server {
   std::optional<wire::Acceptor> acceptor_;
   wire::FairQueue clients_{loop_};
   std::map<uint64_t, Peer> peers_;
-  std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
-  wire::Message heartbeat_;  // Without what is for one node.
-  Time heartbeat_refreshed_ = kLongAgo;
-  std::set<NodeId> heartbeats_due_;
-  std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
   std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
-  uint64_t last_roll_call_ = 0;
   uint64_t announced_generation_ = 0;
-  std::vector<std::string> announced_members_;
+  std::vector<uint64_t> announced_members_;
+  bool was_halted_ = false;
   Roster roster_;
   AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
   Forwarder forwarder_{loop_, config_.credentials};
   std::optional<Membership> membership_;
+  std::optional<Grants> grants_;
+  std::optional<Polls> polls_;
   std::optional<Quotas> quotas_;
   std::optional<ShardSet> shards_;
+  std::optional<NodeStreams> nodes_;
   std::unique_ptr<io::Listener> listener_;
 };
 

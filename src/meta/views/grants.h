@@ -12,7 +12,6 @@
 
 #include "meta/ownership/membership.h"
 #include "meta/roster.h"
-#include "meta/views/view_reader.h"
 
 namespace rangewell::meta {
 
@@ -27,6 +26,7 @@ class Grants {
     uint64_t stay = 0;          // In the latest entry. 0 if that has it in no live view.
     uint64_t absent_since = 0;  // The later of the two entries'.
     uint64_t on_roster_since = 0;
+    bool as_nameless = false;  // As in a wire::Grant.
 
     bool operator==(const Record&) const = default;
   };
@@ -35,8 +35,8 @@ class Grants {
     std::function<void(NodeId)> answer_soon;  // There is a grant for it, or a mark for it to witness.
   };
 
-  Grants(io::Loop& loop, Membership& membership, const ViewReader& views, Roster& roster, Hooks hooks)
-      : loop_(loop), membership_(membership), views_(views), roster_(roster), hooks_(std::move(hooks)) {}
+  Grants(io::Loop& loop, Membership& membership, Roster& roster, Hooks hooks)
+      : loop_(loop), membership_(membership), roster_(roster), hooks_(std::move(hooks)) {}
 
   // After each read of the ledger, and each change of the membership.
   void Follow();
@@ -70,11 +70,14 @@ class Grants {
  private:
   struct Doubt {
     wire::Position mark;
+    uint64_t generation = 0;
     std::string node;
     Time raised;
   };
 
-  bool IsOfThisGeneration(const NodeInfo& node) const;
+  bool MayGrant() const;
+  uint64_t StayGivenUpBy(const NodeInfo& node) const;
+  void Suspect(const NodeInfo& node);
   bool HasGathered() const;
   void ResolveDoubts();
   bool TakeLatest();
@@ -87,7 +90,6 @@ class Grants {
 
   io::Loop& loop_;
   Membership& membership_;
-  const ViewReader& views_;
   Roster& roster_;
   const Hooks hooks_;
 
@@ -103,7 +105,6 @@ class Grants {
   Record nameless_;
   uint64_t changes_ = 0;
   std::vector<NodeId> leavers_;  // No members of the latest view, though they have had leases from here.
-  std::set<NodeId> resigned_;
   Time wants_floor_until_ = kLongAgo;
   bool acted_ = false;  // These two are as they were last announced.
   bool granted_ = false;

@@ -346,6 +346,7 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   shards_ = inherited ? ShardTable(*inherited, /*damaged=*/false) : ShardTable(heartbeat.shard_count());
   store_.SetShardCount(shards_.size());
   SetLeases();
+  SendHeartbeats();  // With its labels' mark, which no server has seen.
 }
 
 void OwnerLinks::StayOut() {
