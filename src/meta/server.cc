@@ -43,7 +43,8 @@ void Server::Assemble(ledger::Ledger& ledger) {
                         .describe = [this](wire::MemberRenewal& renewal) { grants_->Describe(renewal); }});
   grants_.emplace(loop_, *membership_, roster_,
                   Grants::Hooks{.on_change = [this] { shards_->FollowViews(); },
-                                .answer_soon = [this](NodeId node) { nodes_->HeartbeatSoon(node); }});
+                                .answer_soon = [this](NodeId node) { nodes_->HeartbeatSoon(node); },
+                                .on_refuted = [this] { polls_->StopBefore(membership_->next_generation()); }});
   polls_.emplace(loop_, *membership_, roster_);
   quotas_.emplace(loop_, config_.credentials, *membership_, roster_);
   shards_.emplace(loop_, config_.credentials, ledger, *membership_, roster_, *grants_, stats_,
@@ -58,8 +59,7 @@ void Server::Assemble(ledger::Ledger& ledger) {
 void Server::FollowMap() {
   const wire::PoolMap& map = membership_->map();
   const bool new_generation = std::exchange(announced_generation_, map.generation().id()) != map.generation().id();
-  if (std::exchange(was_halted_, membership_->halted()) || new_generation || announced_members_.empty())
-    nodes_->CloseOtherGenerations();
+  nodes_->CloseOtherGenerations();
   grants_->Follow();
   shards_->FollowMap();
   if (quotas_->FollowMap()) nodes_->AnnounceQuotas();

@@ -92,7 +92,6 @@ class Server {
   std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
   uint64_t announced_generation_ = 0;
   std::vector<uint64_t> announced_members_;
-  bool was_halted_ = false;
   Roster roster_;
   AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
   Forwarder forwarder_{loop_, config_.credentials};

@@ -89,6 +89,7 @@ void Grants::ResolveDoubts() {
   std::erase_if(doubts_, unfounded);
   if (doubts_.empty() || membership_.views().current_at() <= doubts_.front().raised) return;
   const std::string node = std::exchange(doubts_, {}).front().node;
+  hooks_.on_refuted();
   membership_.HaltPool(fmt::format("the log of views lacks entries that the node {} has seen", node));
 }
 
