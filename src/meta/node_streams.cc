@@ -60,7 +60,8 @@ bool NodeStreams::NoteSender(Stream& stream, const wire::NodeHeartbeat& heartbea
   for (const wire::Stock& stock : heartbeat.apart()) {
     parts_.membership.NoteGeneration(stock.generation());
     stream.apart.push_back(stock.name());
-    stream.has_unproved |= stock.doubted() || stock.generation().id() != parts_.membership.map().generation().id();
+    stream.has_unproved |=
+        stock.doubted() || stock.generation().id() != parts_.membership.map().generation().id();
   }
   return true;
 }
@@ -213,7 +214,8 @@ bool NodeStreams::TakeReport(uint64_t peer, wire::Message& message) {
   if (message.has_response()) parts_.roster.Answered(node, message.id(), *message.mutable_response());
   if (message.id() == 0 && message.response().has_item())
     parts_.shards.standby().TakeReport(node.id, message.response().item());
-  for (const wire::ShardReport& report : message.shard_reports().reports()) parts_.shards.TakeReport(node, report);
+  for (const wire::ShardReport& report : message.shard_reports().reports())
+    parts_.shards.TakeReport(node, report);
   if (message.has_vote()) parts_.polls.TakeVote(node, message.vote());
   if (message.has_inventory()) parts_.shards.TakeInventory(node.id, message.inventory());
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
@@ -251,7 +253,8 @@ void NodeStreams::AddTo(wire::ServerRoll& roll) const {
 
 void NodeStreams::CallRoll(uint64_t peer, const Respond& respond) {
   const auto found = streams_.find(peer);
-  if (found == streams_.end() || found->second.address.empty()) return respond(wire::ResponseMessage(wire::MISS));
+  if (found == streams_.end() || found->second.address.empty())
+    return respond(wire::ResponseMessage(wire::MISS));
   found->second.roll_call = {++last_roll_call_, respond};
   wire::Message call;
   call.set_id(last_roll_call_);

@@ -41,10 +41,11 @@ void Server::Assemble(ledger::Ledger& ledger) {
       Membership::Hooks{.on_change = [this] { FollowMap(); },
                         .on_read = [this] { grants_->Follow(); },
                         .describe = [this](wire::MemberRenewal& renewal) { grants_->Describe(renewal); }});
-  grants_.emplace(loop_, *membership_, roster_,
-                  Grants::Hooks{.on_change = [this] { shards_->FollowViews(); },
-                                .answer_soon = [this](NodeId node) { nodes_->HeartbeatSoon(node); },
-                                .on_refuted = [this] { polls_->StopBefore(membership_->next_generation()); }});
+  grants_.emplace(
+      loop_, *membership_, roster_,
+      Grants::Hooks{.on_change = [this] { shards_->FollowViews(); },
+                    .answer_soon = [this](NodeId node) { nodes_->HeartbeatSoon(node); },
+                    .on_refuted = [this] { polls_->StopBefore(membership_->next_generation()); }});
   polls_.emplace(loop_, *membership_, roster_);
   quotas_.emplace(loop_, config_.credentials, *membership_, roster_);
   shards_.emplace(loop_, config_.credentials, ledger, *membership_, roster_, *grants_, stats_,
@@ -58,7 +59,8 @@ void Server::Assemble(ledger::Ledger& ledger) {
 
 void Server::FollowMap() {
   const wire::PoolMap& map = membership_->map();
-  const bool new_generation = std::exchange(announced_generation_, map.generation().id()) != map.generation().id();
+  const bool new_generation =
+      std::exchange(announced_generation_, map.generation().id()) != map.generation().id();
   nodes_->CloseOtherGenerations();
   grants_->Follow();
   shards_->FollowMap();

@@ -63,8 +63,8 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
                   [this, &first_loop](uint64_t mark) {
                     first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
                   },
-              .on_stale_lease = [this,
-                                 &first_loop] { first_loop.Post([this] { owner_links_->SendHeartbeats(); }); },
+              .on_stale_lease =
+                  [this, &first_loop] { first_loop.Post([this] { owner_links_->SendHeartbeats(); }); },
               .on_frequent_read =
                   [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); }},
              config.eviction_policy),

@@ -137,7 +137,8 @@ void Grants::AskWitnesses() {
   const size_t count = roster_.nodes().size();
   size_t asked = 0;
   bool member_asked = false;
-  for (size_t i = 0, first = loop_.Random() % count; i < count && (asked < kWitnesses || !member_asked); ++i) {
+  for (size_t i = 0, first = loop_.Random() % count; i < count && (asked < kWitnesses || !member_asked);
+       ++i) {
     const NodeInfo& node = roster_[static_cast<NodeId>((first + i) % count)];
     if (!node.up() || IsWitness(node)) continue;
     const bool member = before.HasMember(node.name_hash);
@@ -156,7 +157,8 @@ void Grants::Recount() {
     if (log == nullptr) continue;
     for (const auto& [hash, run] : log->roster()) {
       const NodeInfo* node = roster_.FindRun(hash);
-      if (node == nullptr && hash != kNameless) node = roster_.Enrol(run.name.address(), run.name.incarnation());
+      if (node == nullptr && hash != kNameless)
+        node = roster_.Enrol(run.name.address(), run.name.incarnation());
       RW_CHECK(node != nullptr || hash == kNameless);
       records.resize(roster_.nodes().size());
       Record& record = hash == kNameless ? nameless : records[node->id];

@@ -31,7 +31,7 @@ class Grants {
     bool operator==(const Record&) const = default;
   };
   struct Hooks {
-    io::Callback on_change;                    // Of the latest or the counted entry, or of MayAct.
+    io::Callback on_change;                   // Of the latest or the counted entry, or of MayAct.
     std::function<void(NodeId)> answer_soon;  // There is a grant for it, or a mark for it to witness.
     io::Callback on_refuted;  // A node has seen a later entry than the ledger has, so the pool halts.
   };

@@ -12,7 +12,8 @@ bool Polls::MayPoll() const {
   const ViewReader& views = membership_.views();
   const ViewLog* log = views.latest().get();
   return log != nullptr && log->generation().number() >= least_generation_ && !membership_.leaving() &&
-         log->latest().Names(membership_.id()) && loop_.Now() < views.current_at() + log->latest().outage_limit;
+         log->latest().Names(membership_.id()) &&
+         loop_.Now() < views.current_at() + log->latest().outage_limit;
 }
 
 bool Polls::Needs(const NodeInfo& node) const {

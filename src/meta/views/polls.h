@@ -28,8 +28,8 @@ class Polls {
 
  private:
   struct Voter {
-    uint32_t stream = 0;   // 0 if it was not up when the poll began.
-    int64_t clock_ns = 0;  // In its last heartbeat before then,
+    uint32_t stream = 0;    // 0 if it was not up when the poll began.
+    int64_t clock_ns = 0;   // In its last heartbeat before then,
     Time heard = kLongAgo;  // which came at this time.
     bool voted = false;
   };

@@ -75,6 +75,8 @@ void Lease::GiveUp() {
 
 bool Lease::IsOverdue(Time now) const { return stay_ > given_up_ && now > granted_ + kOverdueAfter; }
 
-bool Lease::IsShort(Time now) const { return ends_ < now + kRenewal - kOverdueAfter - kHeartbeatInterval / 2; }
+bool Lease::IsShort(Time now) const {
+  return ends_ < now + kRenewal - kOverdueAfter - kHeartbeatInterval / 2;
+}
 
 }  // namespace rangewell::node

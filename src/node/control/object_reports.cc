@@ -14,7 +14,8 @@ constexpr Duration kReportFrequentReadsIn = 250ms;
 }  // namespace
 
 Link* ObjectReports::OwnerOf(const std::string& key) const {
-  return shards_.size() > 0 ? links_.Find(shards_.ServerOf(ShardOf(StableHash(key), shards_.size()))) : nullptr;
+  return shards_.size() > 0 ? links_.Find(shards_.ServerOf(ShardOf(StableHash(key), shards_.size())))
+                            : nullptr;
 }
 
 // A loss that no stream is attached for needs no report: the next inventory will lack it.

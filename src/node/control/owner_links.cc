@@ -442,8 +442,9 @@ void OwnerLinks::DropWhatMayBeStale(const ShardTable::Effects& effects) {
     if (disk_labels_) disk_labels_->Judge(shard, oldest_label);
   }
   for (const uint32_t shard : effects.emptied_but_for_disks) {
-    orders_.DropShard(
-        shard, [&](const Version& version) { return disk_labels_ && disk_labels_->Believes(shard, version); });
+    orders_.DropShard(shard, [&](const Version& version) {
+      return disk_labels_ && disk_labels_->Believes(shard, version);
+    });
   }
 }
 

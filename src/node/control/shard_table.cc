@@ -131,8 +131,7 @@ bool ShardTable::TakeGrant(const wire::Grant& grant, Time asked, Time now, Effec
       effects.emptied.insert(index);
     }
     // Its owner goes by what the node has told it.
-    if (forfeited || state.current() != was_current || state.listing_began())
-      Lapse(index, effects);
+    if (forfeited || state.current() != was_current || state.listing_began()) Lapse(index, effects);
     effects.current_changed = true;
   }
   lease_.TakeGrant(grant, asked);

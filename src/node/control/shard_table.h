@@ -45,7 +45,9 @@ class ShardTable {
   uint64_t ServerOf(uint32_t shard) const { return shards_[shard].server; }
   // In order. Those that are not attached are server 0's.
   const std::vector<uint32_t>& ShardsOf(uint64_t server) const;
-  bool Serves(uint32_t shard, Time now) const { return now < lease_.ends() && shards_[shard].state.current(); }
+  bool Serves(uint32_t shard, Time now) const {
+    return now < lease_.ends() && shards_[shard].state.current();
+  }
   std::vector<bool> Current() const;
   Time OldestSync() const;  // Long ago, if a shard is not attached.
 

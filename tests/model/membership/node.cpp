@@ -26,7 +26,7 @@ void World::Heartbeat(int seat, int slot, std::vector<Item> items) {
               .asks_poll = AsksForPoll(node, slot),
               .given_up = node.given_up,
               .items = std::move(items)};
-  Describe(node, out);
+  Describe(node, out), out.stay = node.shards[0].lease.stay;
   for (int shard = 0; shard < shards; ++shard) out.unsynced |= node.shards[shard].current ? 0 : Bit(shard);
   ToServer(seat, slot, std::move(out));
 }

@@ -14,7 +14,10 @@ bool World::AsksForPoll(const Node& node, int slot) const {
 
 void World::Poll(Server& server) {
   bool asked = false;
-  for (int seat = 0; seat < seats; ++seat) asked |= Hears(server, seat) && server.peers[seat].last.asks_poll;
+  for (int seat = 0; seat < seats; ++seat) {
+    const Message& last = server.peers[seat].last;
+    asked |= Hears(server, seat) && last.asks_poll && (form != kOneView || !StayOf(server, last.run));
+  }
   if (!asked || !On(kPolls)) return;
   server.poll = {++unique, server.current_at};
   bool any = false;
@@ -65,6 +68,7 @@ void World::TakeVote(Server& server, int, const Message& in) {
     for (Grant grant : passed) {
       const ViewLog& log = *poll.logs[grant.group];
       if (!Hears(server, seat) || !last.asks_poll || !(log.latest().members & Bit(last.run))) continue;
+      if (form == kOneView && last.stay != log.stay[last.run]) continue;  // No shard could be current.
       // It counts from before the poll, since the view may have been closed straight after the first vote.
       grant.until =
           std::min(poll.clocks[seat] + kRenewal, On(kOutageLimit) ? poll.current_at + outage_limit : kNever);

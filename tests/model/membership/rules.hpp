@@ -8,7 +8,8 @@
   X(StayNumbers) X(CarryIfLeased) X(CarryOnlyIfLeased) X(RefuseGivenUpStay) X(SyncBeforeServing) X(NodeJudgesBase) \
   X(PutsNeedLease) \
   X(GrantIfConfirmed) X(GrantIfNamed) X(GrantIfCounted) X(JoinLoadsViews) X(MarkIfSettled) X(WitnessViews) \
-  X(MemberWitnesses) X(Gather) X(DoubtStopsGrants) X(HaltAfterRead) X(ServersRemember) \
+  X(MemberWitnesses) X(Gather) X(GatherEveryMember) X(GatherByVoucher) \
+  X(DoubtStopsGrants) X(HaltAfterRead) X(ServersRemember) \
   X(AwaitEveryServer) X(AwaitServersLeases) X(AwaitExpelledLeases) X(CloseView) X(CloseQuorum) X(WaitOutRenewal) \
   X(CloseByServers) X(StrangersDropAll) X(GuardedViews) \
   X(Polls) X(OlderVotesCount) X(LaterVotesDoNot) X(PollQuorum) X(PollIfNamed) X(OutageLimit) X(AskAllWhenShort) \

@@ -10,9 +10,20 @@ Server World::NewServer(int slot) {
 
 bool World::Confirmed(const Server& server) const { return now < server.confirmed_until && !server.halted; }
 
+// Another server has given the nodes time, or this one had before it dozed, and those are the members.
+bool World::HasGatheredEarly(const Server& server) const {
+  const LogPtr& log = server.groups[GroupOf(server)].latest;
+  const bool vouched = server.vouched_at >= server.listening_since || server.only_dozed;
+  if (form != kOneView || !log || !log->latest().members || (!vouched && On(kGatherByVoucher))) return false;
+  Set heard = 0;
+  for (const Server::Peer& peer : server.peers)
+    heard |= peer.last.clock >= server.listening_since ? Bit(peer.last.run) : 0;
+  return !(log->latest().members & ~heard) || !On(kGatherEveryMember);
+}
+
 // Nodes that know better than the ledger have had time to say so.
 bool World::MayAct(const Server& server) const {
-  return !server.halted && (now - server.listening_since >= kGatherFor || !On(kGather)) &&
+  return !server.halted && (now - server.listening_since >= kGatherFor || server.gathered || !On(kGather)) &&
          (server.doubts.empty() || !On(kDoubtStopsGrants));
 }
 
@@ -20,7 +31,7 @@ bool World::Hears(const Server& server, int seat) const { return now - server.pe
 
 // The product would list only what differs from the latest view.
 Renewal World::DescribeSelf(const Server& server) {
-  Renewal own{.count = ++unique, .wants_floor = now - server.wants_floor_at <= 1};
+  Renewal own{.count = ++unique, .wants_floor = now - server.wants_floor_at <= 1, .acts = MayAct(server)};
   for (int seat = 0; seat < seats; ++seat) {
     if (!Hears(server, seat)) continue;
     const Message& last = server.peers[seat].last;
@@ -62,6 +73,9 @@ void World::Renew(Server& server) {
 void World::TakeLedger(Server& server, const Ledger& read, int sent, size_t doubts, bool with_views) {
   CheckLedger(server, read, with_views ? doubts : 0);
   if (server.halted) return;
+  for (int slot = 0; slot < slots && !server.map.run.empty(); ++slot)
+    if (slot != server.slot && read.renewals[slot].acts && read.renewals[slot].count != server.map.renewals[slot].count)
+      server.vouched_at = now;
   server.map = read;
   if (with_views) server.current_at = sent;
   for (int shard = 0; shard < shards && form == kViewByServer; ++shard)
@@ -70,6 +84,7 @@ void World::TakeLedger(Server& server, const Ledger& read, int sent, size_t doub
     if (with_views) server.groups[group].latest = read.logs[group];
     Settle(server, group);
   }
+  if (!MayAct(server) && !server.gathered && (server.gathered = HasGatheredEarly(server))) ++tallies["early gathers"];
   FollowMap(server, with_views);
   AmendMap(server);
   KeepViews(server);

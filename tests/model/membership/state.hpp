@@ -76,7 +76,7 @@ struct Renewal {
   int count = 0;
   Set heard = 0;
   std::map<int, int> given_up;  // Stays, by their nodes.
-  bool wants_floor = false;
+  bool wants_floor = false, acts = false;
   // For each group: the entry that it has read, and the nodes outside that view whose leases may still run.
   std::vector<int> has;
   std::vector<Set> leased;
@@ -108,7 +108,7 @@ struct Grant {
 
 struct Message {
   enum Kind { kHeartbeat, kPulse, kOrder, kPoll, kVote, kRenew, kKinds } kind;
-  int run = 0, generation = 0, clock = 0, poll = 0;
+  int run = 0, generation = 0, clock = 0, poll = 0, stay = 0;
   bool asks_poll = false, wants_answer = false;
   Set unsynced = 0;
   std::vector<LogPtr> marks;  // Each stands for a position, a floor, and the size and the sum of a view.
@@ -165,6 +165,8 @@ struct Doubt {
 struct Server {
   int id = 0, slot = 0, generation = 0, down_until = 0, paused_until = 0;
   int last_ran = kLongAgo, listening_since = 0, confirmed_until = 0;
+  int vouched_at = kLongAgo;  // Another server that may act was then seen to renew.
+  bool gathered = false, only_dozed = false;
   int current_at = kLongAgo;  // Its views were the latest then.
   bool halted = false, renewing = false, amending = false;
   int wants_floor_at = kLongAgo;

@@ -46,6 +46,7 @@ struct World {
   // server.cpp
   Server NewServer(int slot);
   bool Confirmed(const Server& server) const;
+  bool HasGatheredEarly(const Server& server) const;
   bool MayAct(const Server& server) const;
   bool Hears(const Server& server, int seat) const;
   int GroupOf(const Server& server) const { return form == kOneView ? 0 : server.slot; }
