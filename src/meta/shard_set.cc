@@ -32,6 +32,9 @@ constexpr Duration kCensusStep = 500us;
 constexpr Duration kLongestCensus = 20ms;
 constexpr int kCensusRestPerWork = 20;
 constexpr size_t kMaxCensusWaiters = 8;
+// An entry's witnesses may all fail, so more nodes get its mark in passing. Not all do, or a node's death,
+// for which each shard logs receipts, would cost nodes times shards.
+constexpr size_t kNodesMarked = 32;
 
 }  // namespace
 
@@ -284,6 +287,12 @@ void ShardSet::ContinueCensuses(size_t shards_left, Duration worked) {
   }
   census_rests_until_ = loop_.Now() + kCensusRestPerWork * worked;
   for (const io::Callback& done : std::exchange(census_waiters_, {})) done();
+}
+
+bool ShardSet::HasMarksFor(uint64_t& told) {
+  const uint64_t landed = services_.entries_landed;
+  if (std::exchange(entries_marked_, landed) != landed) nodes_marked_ = 0;
+  return std::exchange(told, landed) != landed && ++nodes_marked_ <= kNodesMarked;
 }
 
 bool ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {

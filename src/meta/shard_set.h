@@ -42,8 +42,9 @@ class ShardSet {
 
   // Says whether some shard has yet to sync the node.
   bool FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const;
-  // When this rises, there is a mark for each node's next heartbeat.
-  uint64_t entries_landed() const { return services_.entries_landed; }
+  // Whether the heartbeat that a node is about to get should be filled for the sake of new marks. `told` is
+  // kept for that node.
+  bool HasMarksFor(uint64_t& told);
   void TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   bool IsOverdue(NodeId node) const;  // As in Tenure.
@@ -93,6 +94,8 @@ class ShardSet {
   std::optional<LedgerSweeper> sweeper_;
   std::vector<Slot> slots_;
   Time confirmed_since_ = kNever;  // When the epochs under way began.
+  uint64_t entries_marked_ = 0;    // When so many had landed,
+  size_t nodes_marked_ = 0;        // so many nodes were given their marks.
   size_t next_census_ = 0;
   Time census_rests_until_ = kLongAgo;
   std::vector<io::Callback> census_waiters_;

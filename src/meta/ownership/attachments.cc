@@ -66,13 +66,14 @@ bool Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
   if (attachment.mark_sent < log_.landed().position().index()) AddMark(attachment, news());
 
   if (IsStuck(node.id)) {
-    if (!std::exchange(attachment.on_trial, true)) AskForInventory(node.id, news());
+    Attachment unjudged = attachment;  // A node judges nothing in a trial that comes without a grant.
+    if (!std::exchange(attachment.on_trial, true)) AskForInventory(node.id, unjudged, news());
     return true;
   }
 
   const uint64_t stay = heartbeat.grant().stay();
   if (open && stay != 0 && attachment.state == Attachment::kReported && MayList(attachment)) {
-    AskForInventory(node.id, news());
+    AskForInventory(node.id, attachment, news());
     attachment.listed_in = stay;
     Move(node.id, Attachment::kListing);
   }
@@ -83,8 +84,7 @@ bool Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
   return !attachment.sync_sent;
 }
 
-void Attachments::AskForInventory(NodeId node, wire::ShardNews& news) {
-  Attachment& attachment = by_node_[node];
+void Attachments::AskForInventory(NodeId node, Attachment& attachment, wire::ShardNews& news) const {
   const LogState& log = log_.draft();
   const Stamp base = attachment.from_disk ? log.oldest_label() : BaseFor(log, node, attachment.synced);
   wire::SetStamp(news.mutable_list_from(), base);
@@ -104,7 +104,7 @@ bool Attachments::MayList(const Attachment& attachment) const {
   return !attachment.awaits_log && (tombstones_.loaded() || needs_no_tombstones);
 }
 
-// Only the first few are sent for its sake, and answered. The rest go with heartbeats that are due anyway.
+// Only the first few are sent for its sake, and answered. See ShardSet::HasMarksFor for the rest.
 void Attachments::AddMark(Attachment& attachment, wire::ShardNews& news) {
   const LogState& log = log_.landed();
   if (history_.empty()) history_ = log.DescribeHistory();

@@ -82,7 +82,7 @@ class Attachments {
 
  private:
   void AddMark(Attachment& attachment, wire::ShardNews& news);
-  void AskForInventory(NodeId node, wire::ShardNews& news);
+  void AskForInventory(NodeId node, Attachment& attachment, wire::ShardNews& news) const;
   bool MayList(const Attachment& attachment) const;
   bool GatherMember();
 

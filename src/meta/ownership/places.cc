@@ -31,8 +31,7 @@ Places::Record Places::RecordOf(NodeId node) const {
 // judged by.
 bool Places::MayBeCurrent(NodeId node, const Record& record) const {
   if (record.stay <= inherited_stays_ || record.stay == attachments_[node].synced_in) return true;
-  return record.absent_since == 0 &&
-         services_.grants.latest()->Find(services_.roster[node].name_hash)->as_nameless;
+  return record.as_nameless && record.absent_since == 0;
 }
 
 Places::Place Places::PlaceBy(const LogState& log, NodeId node) const {
