@@ -147,15 +147,15 @@ BUGS = [
     ),
     Bug(
         "a repair for an earlier owner that goes on after the node's inventory",
-        "src/node/control/owner_links.cc",
+        "src/node/control/orders.cc",
         "return shards.contains(ShardOfKey(job.key));",
         "return shards.contains(ShardOfKey(job.key)) && false;",
     ),
     Bug(
         "a node that gets a lease before a logged view names it",
-        "src/meta/ownership/attachments.cc",
-        "|| !IsMember(log_.counted(), *view, node)",
-        "",
+        "src/meta/views/grants.cc",
+        "return due && MayGrant() && record.stay <= counted_->number() ? record.stay : 0;",
+        "return MayGrant() ? (due ? record.stay : std::max<uint64_t>(node.heartbeat.stay(), 1)) : 0;",
     ),
     Bug(
         "a view that is retired while a member's lease runs",
@@ -177,9 +177,9 @@ BUGS = [
     ),
     Bug(
         "a poll that grants a full lease",
-        "src/node/control/shard_state.cc",
-        "asked + kRenewal",
-        "asked + kLease",
+        "src/node/control/lease.cc",
+        "std::min(wire::FromMicros(renewal.lease_us()), kRenewal)",
+        "kLease",
     ),
     Bug(
         "a missed deadline: the timer is not set again for a call with an earlier one",
@@ -405,7 +405,7 @@ BUGS = [
     Bug(
         "recover: a latecomer below the floors enters",
         "src/node/control/stocks.cc",
-        "wire::StampOf(shard.synced()) >= wire::StampOf(floor) &&",
+        "control.leased_under() >= admissions.last_mark().floor() &&",
         "",
     ),
     Bug(
@@ -874,9 +874,9 @@ BUGS = [
     ),
     Bug(
         "the log: a node that is not on the roster keeps its replicas",
-        "src/meta/ownership/tenure.cc",
-        "!views_.IsOnRoster(node, MemorySyncedOf(report))",
-        "false",
+        "src/node/control/shard_table.cc",
+        "stranger && state.ForfeitAsStranger()",
+        "stranger && false",
     ),
     Bug(
         "the log: a standby that it does not name takes over warm",
@@ -899,38 +899,86 @@ BUGS = [
     Bug(
         "leases: one counts from its arrival",
         "src/node/control/shard_table.cc",
-        "state->TakeLease(asked,",
-        "state->TakeLease(now,",
+        "lease_.TakeGrant(grant, asked);",
+        "lease_.TakeGrant(grant, now);",
     ),
     Bug(
         "leases: a node gets one before it has dropped what it missed",
-        "src/meta/ownership/attachments.cc",
-        "attachment.state == Attachment::kSynced ?",
-        "true ?",
+        "src/node/control/shard_table.cc",
+        "current.push_back(shard.state.current());",
+        "current.push_back(shard.state.current() || shard.server != 0);",
     ),
     Bug(
         "leases: one that has run out is extended before the inventory",
-        "src/node/control/shard_state.cc",
-        "if (now < lease_ends()) Grant(asked);",
-        "if (now < kNever) Grant(asked);",
+        "src/node/control/shard_table.cc",
+        "if (now >= lease_.ends()) state.EndStay();",
+        "",
     ),
     Bug(
         "leases: one that runs is not extended during the inventory",
         "src/node/control/shard_state.cc",
-        "if (now < lease_ends()) Grant(asked);",
-        "if (now == kNever) Grant(asked);",
+        "stage_ = Stage::kListing;",
+        "stage_ = Stage::kListing, current_ = false;",
     ),
     Bug(
         "leases: a poll passes with one vote too few",
-        "src/meta/ownership/polls.cc",
-        "MembersToClose(view) + 1",
-        "MembersToClose(view)",
+        "src/meta/views/polls.cc",
+        "log_->latest().VotesToPass();",
+        "std::max<size_t>(log_->latest().VotesToPass() - 1, 1);",
     ),
     Bug(
         "leases: polls go on past the outage limit",
-        "src/node/control/shard_state.cc",
-        "outage_limit_ = offered_limit_;",
-        "outage_limit_ = kDefaultOutageLimit;",
+        "src/meta/views/view_reader.h",
+        "Time current_at() const { return current_at_; }",
+        "Time current_at() const { return current_at_ + kDefaultOutageLimit; }",
+    ),
+    Bug(
+        "leases: a vote with a later mark counts",
+        "src/meta/views/polls.cc",
+        "|| !log_->Has(vote.mark())",
+        "",
+    ),
+    Bug(
+        "leases: a node takes a stay that it has given up",
+        "src/node/control/lease.cc",
+        "grant.stay() > given_up_ &&",
+        "grant.stay() > 0 &&",
+    ),
+    Bug(
+        "leases: a server grants while it is not confirmed",
+        "src/meta/views/grants.cc",
+        "&& membership_.confirmed() && MayAct()",
+        "&& MayAct()",
+    ),
+    Bug(
+        "leases: a server hides the leases that it has given",
+        "src/meta/views/grants.cc",
+        "renewal.add_leased(roster_[node].name_hash);",
+        "(void)node;",
+    ),
+    Bug(
+        "leases: nodes get the mark of an entry that a server lacks",
+        "src/meta/views/grants.cc",
+        "&& unsettled_.front()->number() <= membership_.read_by_all()",
+        "",
+    ),
+    Bug(
+        "leases: an entry counts without witnesses",
+        "src/meta/views/grants.cc",
+        "if (witnesses < needed || member_is_up != member_has_it) return false;",
+        "",
+    ),
+    Bug(
+        "leases: a node's later mark raises no doubt",
+        "src/meta/views/grants.cc",
+        "return Suspect(node);",
+        "return;",
+    ),
+    Bug(
+        "leases: the end of an earlier attachment's inventory stands for the next",
+        "src/node/control/owner_links.cc",
+        "link.inventory.Cancel(shards);",
+        "link.inventory.Cancel({});",
     ),
     Bug(
         "leases: a view closes with one member too few",
@@ -1043,8 +1091,8 @@ BUGS = [
     Bug(
         "expiry: a node follows any server's clock",
         "src/node/control/owner_links.cc",
-        "shards_.ServerOf(shard) == link.number || shards_.ServerOf(shard) == 0",
-        "true",
+        "if (!shards_.ShardsOf(server).empty()) store_.SetClocks(shards_.ShardsOf(server), reading);",
+        "store_.SetClocks(shards_.ShardsOf(server), reading);\n    for (const Link& other : links_.all()) store_.SetClocks(shards_.ShardsOf(other.number), reading);",
     ),
     Bug(
         "clear: no tombstone before the pass",
@@ -1266,8 +1314,8 @@ BUGS = [
     Bug(
         "disks: a later mark goes with its earlier epoch",
         "src/node/restart/merged_labels.cc",
-        "if (progress(label) <= progress(shard)) return;",
-        "if (label.epoch() < shard.epoch() || progress(label) <= progress(shard)) return;",
+        "if (progress(label) > progress(shard))",
+        "if (label.epoch() >= shard.epoch() && progress(label) > progress(shard))",
     ),
     Bug(
         "restarts: kept memory of any format is read",
@@ -1392,8 +1440,8 @@ BUGS = [
     Bug(
         "disks: a node serves them before it has a pool",
         "src/node/control/owner_links.cc",
-        "disk_labels_ && shards_.size() == 0",
-        "false",
+        "store_.leases().Set(shards_.lease().ends(), shards_.Current());",
+        "has_pool() ? store_.leases().Set(shards_.lease().ends(), shards_.Current())\n             : store_.leases().Set(kNever, {true});",
     ),
     Bug(
         "disks: a node that stops tells the pool not to expect them",
