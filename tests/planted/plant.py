@@ -29,7 +29,7 @@ STORY_SHARDS = 97
 # None of these depends on real time, so a busy machine cannot make one fail.
 UNIT_SUITES = (
     *("CallerMemory", "Expiries", "KeptMemory", "LabelControl", "MergedLabels", "NamespacesTest"),
-    *("Recovery", "RecencyPolicyTest", "RoomTest", "RosterNames", "*Slabs", "StoreWith*"),
+    *("Recovery", "RecencyPolicyTest", "RoomTest", "RosterNames", "ShardTableTest", "*Slabs", "StoreWith*"),
     *("FullDrive", "UnwritableBlocks"),
 )
 CATCHERS = Path(__file__).with_name("catchers.json")

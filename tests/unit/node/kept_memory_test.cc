@@ -327,8 +327,8 @@ TEST(KeptMemory, TheSampleOfVersion1Opens) {
     EXPECT_EQ(control.pool().id(), 77);
     EXPECT_EQ(control.shards(0).synced().time(), 1000);
     EXPECT_EQ(control.shards(0).mark().position().index(), 12);
-    EXPECT_EQ(control.shards(0).mark().floor().epoch(), 2);
-    EXPECT_EQ(control.shards(0).mark().views(0).servers(0).address(), "10.0.0.9:7400");
+    EXPECT_FALSE(control.shards(0).current());
+    EXPECT_EQ(control.stay(), 0);
   }
 }
 
