@@ -54,21 +54,24 @@ bool Roster::Hears(const NodeInfo& node, Time now) {
   return node.up() && (node.heartbeat_at > since || node.channel->last_heard() > since);
 }
 
-wire::Heard Roster::Heard() const {
+std::vector<uint64_t> Roster::Heard() const {
   const Time now = loop_.Now();
-  wire::Heard heard;
+  std::vector<uint64_t> heard;
   for (const NodeInfo& node : nodes_) {
-    if (!Hears(node, now)) continue;
-    heard.add_nodes(node.name_hash);
-    if (node.loses_large_packets()) heard.add_nodes(node.name_hash);  // See Gossip::HeardWell.
+    if (Hears(node, now)) heard.push_back(node.name_hash);
   }
-  std::ranges::sort(*heard.mutable_nodes());
+  std::ranges::sort(heard);
   return heard;
 }
 
-void Roster::HeardElsewhere(const wire::Heard& nodes) {
+const NodeInfo* Roster::FindRun(uint64_t name_hash) const {
+  const auto found = by_name_hash_.find(name_hash);
+  return found != by_name_hash_.end() ? &nodes_[found->second] : nullptr;
+}
+
+void Roster::HeardElsewhere(const std::vector<uint64_t>& nodes) {
   const Time now = loop_.Now();
-  for (uint64_t name : nodes.nodes()) {
+  for (uint64_t name : nodes) {
     const auto known = by_name_hash_.find(name);
     if (known != by_name_hash_.end()) NoteAlive(nodes_[known->second]);
     if ((known == by_name_hash_.end() || !Hears(nodes_[known->second], now)) &&

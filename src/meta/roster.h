@@ -129,8 +129,8 @@ class Roster {
   Time UnheardForALeaseAt(const NodeInfo& node) const;
 
   // The nodes that this server hears, for it to tell the others, and what one of them has told it.
-  wire::Heard Heard() const;
-  void HeardElsewhere(const wire::Heard& nodes);
+  std::vector<uint64_t> Heard() const;  // The hashes of their names, in order.
+  void HeardElsewhere(const std::vector<uint64_t>& nodes);
   void RenewalsWereRead();
   // Whether another server has, within a lease, heard a node that this one does not know.
   bool StrangerHeardElsewhere() const;
@@ -145,6 +145,8 @@ class Roster {
 
   // Null if the run has been succeeded, or this server has never heard of it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;
+
+  const NodeInfo* FindRun(uint64_t name_hash) const;  // Or null.
 
   // The node that is not displaced, or null if the address is unknown.
   NodeInfo* Find(const std::string& address);

@@ -11,8 +11,8 @@
 
 namespace rangewell::meta::keys {
 
-// Every meta server reads these a few times a second: the PoolMap, and each member's counts of renewals and
-// of writes to logs.
+// Every meta server reads these a few times a second: the PoolMap, the view log's head, and each member's
+// renewal and count of writes to logs.
 inline const std::string kWatched = "rangewell/watched/";
 inline const std::string kMap = kWatched + "map";
 // It names the map's pool and version, and guards changes to it. Guarded by its own bytes, a map that was
@@ -20,6 +20,7 @@ inline const std::string kMap = kWatched + "map";
 inline const std::string kMapStamp = kWatched + "stamp";
 // A random value, by which `rangewell recover` learns that the servers read the ledger that it was given.
 inline const std::string kKnock = kWatched + "knock";
+inline const std::string kViewHead = kWatched + "views";
 inline const std::string kRenewals = kWatched + "beat/";
 inline std::string Renewal(uint64_t member) { return fmt::format("{}{:016x}", kRenewals, member); }
 
@@ -34,6 +35,14 @@ inline std::string Count(uint64_t count) { return fmt::format("{0}.{0}", count);
 inline bool CountIsBelow(const std::string& value, uint64_t least) {
   const uint64_t count = std::strtoull(value.c_str(), nullptr, 10);
   return count < least && value == Count(count);
+}
+
+// The rest of the view log: see meta/views/view_cells.h.
+inline const std::string kViewDeltas = "rangewell/views/delta/";
+inline const std::string kViewSnapshots = "rangewell/views/snapshot/";
+inline std::string ViewDelta(uint64_t entry) { return fmt::format("{}{:016x}", kViewDeltas, entry); }
+inline std::string ViewSnapshot(uint64_t entry, uint64_t term, size_t part) {
+  return fmt::format("{}{:016x}/{:016x}/{:04x}", kViewSnapshots, entry, term, part);
 }
 
 // The heads of the shards' logs, and the lists of nodes that they refer to.

@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "meta/ownership/settings.h"
 #include "meta/ownership/stored_map.h"
+#include "meta/views/view_cells.h"
 
 namespace rangewell::meta {
 namespace {
@@ -50,6 +51,7 @@ wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, u
   *map.mutable_generation() = generation;
   map.set_version(earlier.version());
   map.set_settled(true);
+  map.set_has_view_log(true);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
   if (earlier.has_settings()) InheritSettings(map, earlier);
   return map;
@@ -58,6 +60,7 @@ wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, u
 ledger::Transaction BeginGeneration(const ledger::Page& page, const wire::PoolMap& first, uint64_t random) {
   ledger::Transaction transaction{.urgent = true};
   StoredMap::In(page).Replace(first, random, transaction);
+  transaction.writes.push_back(HeadCell(ViewLog::FirstOf(first.generation())));
   transaction.writes.push_back({keys::kKnock});
   for (const ledger::Cell& cell : page.cells) {
     if (cell.key.starts_with(keys::kRenewals) && transaction.writes.size() < ledger::kMaxCells)

@@ -1,93 +1,45 @@
 // Tells the other members, in this server's renewals, which nodes it hears, and takes in theirs.
 //
-// Every server that may say "miss" reaches the ledger. Mostly all hear the same nodes, and a digest shows
-// that.
+// Every server that may say "miss" reaches the ledger. Mostly all hear just the latest view's nodes, so a
+// renewal lists only the exceptions, and the work here grows only with those.
 #pragma once
 
-#include <algorithm>
-#include <numeric>
-#include <set>
-#include <utility>
-#include <vector>
+#include <span>
 
 #include "meta/roster.h"
+#include "meta/views/view_log.h"
 
 namespace rangewell::meta {
 
-class Gossip {
+// Which nodes one renewal says that its server hears. It refers to both its arguments.
+class Hearing {
  public:
-  explicit Gossip(Roster& roster) : roster_(roster) {}
+  Hearing(const wire::MemberRenewal& renewal, const ViewLog* log);
 
-  void AddTo(wire::MemberRenewal& renewal) {
-    heard_ = roster_.Heard();
-    const uint64_t digest = DigestOf(heard_);
-    renewal.set_found(roster_.found());
-    renewal.set_heard_digest(digest);
-    if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
-      *renewal.mutable_heard() = heard_;
-  }
-
-  // For how long another server has heard nodes that this one does not, and has missed none that it hears.
-  class Lead {
-   public:
-    Duration length() const { return length_; }
-
-   private:
-    friend Gossip;
-    Duration length_{};
-    Duration missing_for_{};
-  };
-
-  // `before`, as it is `elapsed` later, by that server's renewal and this one's last.
-  Lead Follow(const Lead& before, Duration elapsed, const wire::MemberRenewal& renewal) const {
-    // A node that starts or stops is heard by one server a moment longer than by another.
-    constexpr Duration kMoment = kLongestRedialPause + kHeartbeatInterval;
-    const std::vector<uint64_t> own = HeardWell(heard_);
-    const std::vector<uint64_t> theirs = HeardWell(renewal.heard());
-    Lead lead;
-    if (std::ranges::includes(own, theirs)) return lead;
-    if (!std::ranges::includes(theirs, own)) lead.missing_for_ = before.missing_for_ + elapsed;
-    if (lead.missing_for_ < kMoment) lead.length_ = before.length_ + (lead.missing_for_ > 0s ? 0s : elapsed);
-    return lead;
-  }
-
-  // The other members' renewals, as a poll has just found them.
-  void Take(const std::vector<wire::MemberRenewal>& renewals) {
-    digests_.clear();
-    std::set<uint64_t> taken;
-    for (const wire::MemberRenewal& renewal : renewals) {
-      digests_.push_back(renewal.heard_digest());
-      // Mostly they list the same nodes.
-      if (renewal.has_heard() && taken.insert(renewal.heard_digest()).second)
-        roster_.HeardElsewhere(renewal.heard());
-    }
-    roster_.RenewalsWereRead();
-  }
-
-  // Another member's renewal that has changed since the last poll. Without this, a server that has just
-  // started would hold up misses and puts for a node that has long been absent.
-  void TakeChanged(const wire::MemberRenewal& renewal, Duration since_last_poll) {
-    if (since_last_poll < 2 * kRenewalInterval && renewal.found() &&
-        renewal.heard_digest() == DigestOf(heard_))
-      roster_.NoteFound();
-  }
+  bool Hears(RunHash run) const;
+  RunHashes Beyond(const Hearing& other) const;  // Those that it hears, and the other does not.
+  // Whether there is such a node, if one of which only small packets arrive counts as unheard. That is not
+  // silent, but its owner learns nothing.
+  bool IsBetterInSome(const Hearing& other) const;
 
  private:
-  static uint64_t DigestOf(const wire::Heard& heard) {
-    return std::accumulate(heard.nodes().begin(), heard.nodes().end(), uint64_t{0});
-  }
+  const wire::MemberRenewal& renewal_;
+  std::span<const RunHash> base_;
+};
 
-  // A node is listed twice if only its small packets arrive. It is not silent, but its owner learns nothing.
-  static std::vector<uint64_t> HeardWell(const wire::Heard& heard) {
-    std::vector<uint64_t> well;
-    for (const uint64_t node : heard.nodes())
-      !well.empty() && well.back() == node ? well.pop_back() : well.push_back(node);
-    return well;
-  }
+// Fills in whom this server hears. `keeper` is the keeper's renewal, if that is another server.
+void DescribeHearing(Roster& roster, const ViewLog* log, const wire::MemberRenewal* keeper,
+                     wire::MemberRenewal& renewal);
 
-  Roster& roster_;
-  wire::Heard heard_;
-  std::vector<uint64_t> digests_;
+// For how long another server has heard nodes that this one does not, and has missed none that it hears.
+class Lead {
+ public:
+  Duration length() const { return length_; }
+  Lead After(Duration elapsed, const Hearing& own, const Hearing& theirs) const;
+
+ private:
+  Duration length_{};
+  Duration missing_for_{};
 };
 
 }  // namespace rangewell::meta

@@ -19,26 +19,40 @@
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "meta/config.h"
-#include "meta/ownership/gossip.h"
 #include "meta/ownership/halt.h"
 #include "meta/ownership/settings.h"
 #include "meta/ownership/steadiness.h"
 #include "meta/ownership/stored_map.h"
+#include "meta/ownership/watches.h"
+#include "meta/views/closings.h"
+#include "meta/views/view_reader.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::meta {
 
 class Membership {
  public:
-  // `on_change` is called when the map, the id, confirmed() or halted() may have changed.
-  Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
-             io::Callback on_change);
+  struct Hooks {
+    io::Callback on_change;  // The map, the id, confirmed() or halted() may have changed.
+    io::Callback on_read;    // A poll has been answered, whatever it has shown.
+    // Adds to a renewal, or to what one would say now, what this class does not know.
+    std::function<void(wire::MemberRenewal&)> describe;
+  };
+
+  Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster, Hooks hooks);
 
   // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
   uint64_t id() const { return id_; }
   uint64_t pool_id() const { return pool_id_; }
   const std::string& address() const { return address_; }
   const wire::PoolMap& map() const { return map_; }  // The latest that it could trust.
+  // These are from the same poll as the map.
+  const ViewReader& views() const { return views_; }
+  const Watches& watches() const { return watches_; }
+  const Closings& closings() const { return closings_; }
+  uint64_t read_by_all() const { return watches_.read_by_all(); }
+  // Whether a member that has gathered its nodes has gone by this ledger since listening_since().
+  bool vouched() const { return watches_.vouched_at() >= listening_since_; }
 
   // While confirmed, no other server can have taken the shards that the map gives to this one.
   bool confirmed() const { return loop_.Now() < confirmed_until_; }
@@ -108,28 +122,25 @@ class Membership {
   // The ledger, at that revision, has turned down a write that this member had the right to make.
   void Refused(uint64_t revision);
   void PollNow();
-  // `done` is told whether the map now has all that the ledger had at this call.
+  // There is news for the keeper. This server tells it soon, and for a moment polls more often.
+  void RenewSoon();
+  // `done` is told whether the map and the views now have all that the ledger had at this call.
   void AfterNextPoll(std::function<void(bool read)> done);
 
  private:
-  struct Watch {
-    std::string renewal;
-    Duration unchanged_for{};
-    Duration watched_for{};
-    Duration without_nodes_for{};
-    Gossip::Lead lead = {};
-    Time gap_ended = kLongAgo;
-    // By its renewals. A moment with none, as after a stall of the ledger, does not count.
-    uint32_t nodes = 0;
-    bool unsteady = false;
-
-    // It has renewed well after this server first saw it, so it is no earlier run of this one.
-    bool lives() const { return watched_for > unchanged_for + kTakeoverWait / 2; }
+  struct Poll {
+    Time began;
+    uint64_t id = 0;
+    uint64_t groups = 0;
+    uint64_t revision = 0;
+    std::vector<std::function<void(bool)>> waiting;
   };
 
   void Tick();
   void Renewal();
-  std::string NextRenewal(size_t nodes);
+  wire::MemberRenewal Describe(size_t nodes);
+  ledger::Cell NextRenewal(size_t nodes);
+  void Hurry();
   void Probe();
   void Answered();
   bool MayRenew() const;
@@ -137,24 +148,25 @@ class Membership {
   // No new connection reaches a server whose certificate has expired. If all have, none is steadier than
   // another.
   bool Steady() const { return steadiness_.Steady(loop_.Now()) && !certificate_expired(); }
-  bool Outdone(const wire::PoolMap& map) const;
-  bool IsBetterInformed(const Watch& other) const;
-  const wire::Member* Namesake(const wire::PoolMap& map) const;
-  const Watch* LiveWatchOf(const wire::Member* member) const;
-  const Watch* SilentWatchOf(const wire::Member& member) const;
-  void Polled(const ledger::Page& page, bool lost_writes);
-  void Follow(const StoredMap& stored, const ledger::Page& page, bool lost_writes);
+  void ReadViews(Poll poll, ledger::Page page);
+  void EndPoll(const Poll& poll, bool answered);
+  void Polled(const Poll& poll, const ledger::Page& page, const StoredMap& stored, ViewReader::Found views);
+  void Follow(const Poll& poll, const ledger::Page& page, const StoredMap& stored, ViewReader::Found views);
   void WriteHalt(const StoredMap& stored, const std::string& why);
   void Lapse();
   void StartOver();
   void Adopt(wire::PoolMap map);
-  void WatchRenewals(const ledger::Page& page);
-  void Fence(uint64_t member, const Watch& watch);
+  void FenceLaggards();
+  void Swap(ledger::Transaction transaction);
+
+  // These are in map_amendments.cc.
+  bool Outdone(const wire::PoolMap& map) const;
+  bool IsBetterInformed(const Watch& other) const;
+  const wire::Member* Namesake(const wire::PoolMap& map) const;
   void Amend(const StoredMap& stored);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
   void AssignShards(wire::PoolMap& next) const;
-  void Swap(ledger::Transaction transaction);
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
@@ -164,8 +176,10 @@ class Membership {
   const std::function<bool()> certificate_expired_;
   const wire::PoolMap::Settings wishes_;
   Roster& roster_;
-  Gossip gossip_;
-  io::Callback on_change_;
+  const Hooks hooks_;
+  ViewReader views_{ledger_};
+  Watches watches_{loop_, roster_};
+  Closings closings_{loop_, roster_};
 
   uint64_t id_ = 0;
   bool joined_ = false;
@@ -198,20 +212,22 @@ class Membership {
   DepartureClock departures_;
   Time admissions_seen_ = kNever;  // When the names in the map last changed.
   uint64_t revision_ = 0;
-  std::map<uint64_t, Watch> watches_;
   bool has_had_disks_ = false;
 
   bool polling_ = false;
   bool poll_again_ = false;
   std::vector<std::function<void(bool)>> awaiting_poll_;
   bool swapping_ = false;
-  Time last_poll_;
+  bool renewal_due_ = false;
+  Time hurried_until_ = kLongAgo;
+  Time last_hurried_ = kLongAgo;
   Time last_tick_;
   Time woke_at_ = kLongAgo;
   Time last_poll_began_ = kLongAgo;  // Of those that have ended, with or without an answer.
   int failed_polls_ = 0;
   Time next_complaint_ = kLongAgo;
   std::unique_ptr<io::Timer> timer_;
+  std::unique_ptr<io::Timer> hurry_timer_ = loop_.NewTimer();
   Lifetime lifetime_;
 };
 

@@ -16,6 +16,7 @@ StoredMap StoredMap::In(const ledger::Page& page) {
   for (const ledger::Cell& cell : page.cells) {
     if (cell.key == keys::kMap) stored.cell = cell;
     if (cell.key == keys::kMapStamp) stored.stamp = cell;
+    if (cell.key == keys::kViewHead) stored.views = cell;
     if (cell.key == keys::kKnock) stored.knock = cell.value.value_or("");
   }
   if (wire::PoolMap map; ParseChecked(stored.cell, map) && map.shards_size() > 0) stored.map = std::move(map);

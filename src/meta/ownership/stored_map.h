@@ -29,6 +29,7 @@ struct StoredMap {
   std::optional<wire::PoolMap> map = {};  // None if it is absent or damaged.
   ledger::Cell cell = {keys::kMap};
   ledger::Cell stamp = {keys::kMapStamp};
+  ledger::Cell views = {keys::kViewHead};
   std::string knock = {};
   ledger::Identity identity = {};
   std::string fault = {};  // As in the page.

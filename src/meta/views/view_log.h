@@ -29,9 +29,9 @@ RunHash HashOf(const wire::NodeName& name);
 
 struct View {
   uint64_t number = 0;  // Of the entry that made it.
-  RunHashes voters;     // Its members at first. Its quorums go by these.
-  RunHashes members;    // Without those that have since been released or forgotten.
-  std::vector<wire::StoredView::Server> servers;
+  RunHashes voters = {};     // Its members at first. Its quorums go by these.
+  RunHashes members = {};    // Without those that have since been released or forgotten.
+  std::vector<wire::StoredView::Server> servers = {};
   Duration outage_limit{};
   Duration waited{};  // For how long it has been superseded, at least.
 
@@ -52,7 +52,7 @@ class ViewLog {
  public:
   // Each number is an entry's.
   struct Run {
-    wire::NodeName name;
+    wire::NodeName name = {};
     uint64_t stay = 0;          // 0 while it is absent.
     uint64_t absent_since = 0;  // When it last became so, if ever.
     uint64_t on_roster_since = 0;
@@ -61,6 +61,7 @@ class ViewLog {
     std::optional<wire::Farewell> farewell = {};
 
     bool absent() const { return stay == 0; }
+    bool ended() const { return farewell.value_or(wire::RESTARTS) != wire::RESTARTS; }  // With its memory.
   };
 
   // A generation's first entry, which no cell holds.
@@ -79,6 +80,7 @@ class ViewLog {
   bool Has(const wire::Position& entry) const;
   // No change has passed by a run that became absent after this entry.
   uint64_t floor() const { return floor_; }
+  uint64_t last_absence() const { return last_absence_; }  // To which the floor would be raised.
 
   const std::vector<View>& views() const { return views_; }  // The live ones, oldest first. There is one.
   const View& latest() const { return views_.back(); }
@@ -93,8 +95,10 @@ class ViewLog {
 
  private:
   ViewLog() = default;
+  bool NoteProgress(const wire::ViewDelta& delta);
   bool Retire(const wire::ViewDelta& delta);
-  void Strike(RunHash run);
+  void MakeAbsent(Run& run) const;
+  bool Strike(const wire::ViewDelta& delta);
   bool Propose(const wire::ViewDelta& delta);
   void Finish();
 
@@ -105,9 +109,10 @@ class ViewLog {
   std::vector<View> views_;
   std::map<RunHash, Run> roster_;
   wire::PoolMark mark_;
+  uint64_t last_absence_ = 0;
 };
 
-// `view`, but for its members, as it differs from `before`.
+// `before` is the first members of the view before it.
 wire::StoredView Stored(const View& view, const RunHashes& before);
 
 }  // namespace rangewell::meta

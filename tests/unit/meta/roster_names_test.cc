@@ -11,9 +11,7 @@ TEST(RosterNames, ATwinThatAnotherServerHearsDoesNotPassForTheNodeWhoseAddressIt
   Roster roster(loop);
   const NodeInfo& node = *roster.Enrol("host:7400", 1);
   const NodeInfo& twin = *roster.Enrol("host:7400", 2);
-  wire::Heard heard;
-  heard.add_nodes(twin.name_hash);
-  roster.HeardElsewhere(heard);
+  roster.HeardElsewhere({twin.name_hash});
   EXPECT_TRUE(roster.HeardOfLate(twin));
   EXPECT_FALSE(roster.HeardOfLate(node));
 }

@@ -1,0 +1,50 @@
+// Decides when no lease under a superseded view can be running, so that the view may be retired.
+//
+// Usually each of its servers says so. One that has left the map cannot, and may be polling beyond a
+// partition. The view is *closed* once no such poll can succeed. Every server follows this, so that a new
+// keeper has nothing to wait for again.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "meta/ownership/watches.h"
+
+namespace rangewell::meta {
+
+class Closings {
+ public:
+  Closings(io::Loop& loop, const Roster& roster) : loop_(loop), roster_(roster) {}
+
+  void Follow(const ViewLog& log, const wire::PoolMap& map, const Watches& watches);  // All are of one poll.
+
+  const wire::ViewDelta& news() const { return news_; }  // Its `retired` and `progress`, for the next entry.
+  // The addresses of the servers whose silence keeps a view from closing, beyond the usual wait.
+  const std::set<std::string>& awaited_servers() const { return awaited_servers_; }
+
+ private:
+  struct Closing {
+    Time superseded;
+    Time servers_out = kLongAgo;  // When the last of `unheard` was seen to have left the map.
+    size_t unheard = 0;
+    Time closed = kNever;
+  };
+  struct Superseded {
+    const View& view;
+    uint64_t next;  // The view after it.
+    RunHashes leavers;
+  };
+
+  bool HasRunOut(const Superseded& old, const ViewLog& log, const wire::PoolMap& map, const Watches& watches);
+  bool VotersHaveMovedOn(const Superseded& old, const ViewLog& log) const;
+
+  io::Loop& loop_;
+  const Roster& roster_;
+  uint64_t generation_ = 0;
+  std::map<uint64_t, Closing> closings_;  // By the view's number.
+  wire::ViewDelta news_;
+  std::set<std::string> awaited_servers_;
+};
+
+}  // namespace rangewell::meta
