@@ -4,6 +4,7 @@
 
 #include "meta/log/cell_checksum.h"
 #include "meta/log/ledger_keys.h"
+#include "meta/views/view_cells.h"
 
 namespace rangewell::meta {
 namespace {
@@ -43,7 +44,7 @@ void LedgerSweeper::FindUnusedLists() {
     wire::LogHead head;
     if (!ParseChecked(cell, head)) return;
     referred_to_.insert(head.drives());
-    for (const wire::View& view : head.views()) referred_to_.insert(view.members());
+    for (const wire::LogHead::View& view : head.views()) referred_to_.insert(view.members());
     for (const auto& absence : head.absences()) referred_to_.insert(absence.nodes());
   };
   scan_.emplace(loop_, ledger_, LedgerScan::Logs{membership_.map().shards_size()}, look,
@@ -67,10 +68,12 @@ void LedgerSweeper::DeleteUnusedLists() {
   if (!SweepsForOthers()) return Rest();
 
   const auto shards = static_cast<uint32_t>(membership_.map().shards_size());
-  DeleteRanges({keys::Under(keys::kOldRecords),
-                keys::Under(keys::kOldRegistries),
-                {.begin = keys::Head(shards), .end = keys::Under(keys::kHeads).end},
-                {.begin = keys::Tombstones(shards), .end = keys::Under(keys::kTombstones).end}});
+  std::vector<ledger::Scan> ranges = ObsoleteRanges(membership_.views().head());
+  ranges.insert(ranges.end(), {keys::Under(keys::kOldRecords),
+                               keys::Under(keys::kOldRegistries),
+                               {.begin = keys::Head(shards), .end = keys::Under(keys::kHeads).end},
+                               {.begin = keys::Tombstones(shards), .end = keys::Under(keys::kTombstones).end}});
+  DeleteRanges(std::move(ranges));
 }
 
 void LedgerSweeper::DeleteRanges(std::vector<ledger::Scan> ranges) {

@@ -71,14 +71,14 @@ wire::PoolMap NextMap(const Survey& survey, const wire::PoolMap& latest, const P
   wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards != 0 ? shards : guess.shards, latest);
   next.set_has_had_disks(latest.has_had_disks());
   next.mutable_admissions()->set_parent(proof.generation.id());
-  for (const Stamp floor : proof.floors) wire::SetStamp(next.mutable_admissions()->add_floors(), floor);
+  if (proof.last_mark) *next.mutable_admissions()->mutable_last_mark() = *proof.last_mark;
   return next;
 }
 
 std::vector<Decision::Unproved> ListUnproved(const Survey& survey, const wire::Generation& generation,
                                              const std::function<bool(const wire::Stock&)>& enters) {
   std::vector<Decision::Unproved> unproved;
-  for (const auto& [address, roll] : survey.nodes) {
+  for (const auto& [address, roll, incarnation] : survey.nodes) {
     for (const wire::Stock* stock : StocksOf(roll)) {
       if (stock->replicas() > 0 && stock->generation().number() >= generation.first_kept() && !enters(*stock))
         unproved.push_back({address, *stock});
@@ -100,7 +100,7 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
         "disks may still come, start one first, or give its number as --shards.\n",
         decision.map.shards_size());
   if (proof.two_histories) text += "The nodes have followed two histories, so neither proves anything.\n";
-  for (const auto& [address, roll] : survey.nodes) {
+  for (const auto& [address, roll, incarnation] : survey.nodes) {
     if (!decision.unproved.empty() && roll.memory().generation().id() != proof.generation.id())
       text += fmt::format(
           "{} is not in the pool's last generation, so only leases prove anything while it answers.\n",

@@ -2,84 +2,61 @@
 
 #include <algorithm>
 #include <optional>
-#include <ranges>
 
 #include "meta/log/log_state.h"
+#include "meta/views/view_log.h"
 #include "wire/generation.h"
+#include "wire/pool_mark.h"
 
 namespace rangewell::meta {
 namespace {
 
-using Rolls = std::vector<const wire::NodeRoll*>;
+using Rolls = std::vector<const RolledNode*>;
 
-bool HasALease(const wire::NodeRoll& roll) {
-  return std::ranges::any_of(roll.shards(), &wire::NodeRoll::Shard::leased);
-}
+uint64_t EntryOf(const RolledNode* node) { return node->roll.mark().position().index(); }
 
-bool ShowsMembership(const wire::Mark& mark, const wire::View& view) {
-  return std::ranges::any_of(mark.views(), [&](const wire::View& own) {
-    return own.has_this_node() && wire::TagOf(own) == wire::TagOf(view);
+// Stricter than a server's test, which has a ledger that nothing has yet cast doubt on.
+bool ShowTwoHistories(const Rolls& rolls, int shard) {
+  const auto mark_of = [&](const RolledNode* node) -> const wire::Mark& { return node->roll.shards(shard).mark(); };
+  const LogState latest = LogState::Of(mark_of(std::ranges::max(rolls, {}, [&](const RolledNode* node) {
+    return std::pair(mark_of(node).position().epoch(), mark_of(node).position().index());
+  })));
+  return std::ranges::any_of(rolls, [&](const RolledNode* node) {
+    const wire::Position& entry = mark_of(node).position();
+    return entry.term() != 0 && std::ranges::none_of(latest.head.history(), [&](const wire::Position& last) {
+             return last.term() == entry.term() && last.index() >= entry.index();
+           });
   });
 }
 
-// None if the mark has no view with members. A view is known to have counted only if its own epoch, or a
-// later one, has gone on. Otherwise the members of the one before may have witnessed the next entry.
-std::optional<size_t> CountMissing(const wire::Mark& latest, const Rolls& rolls, int shard) {
-  const wire::Position& last = latest.position();
-  std::optional<size_t> missing;
-  for (const wire::View& view : std::views::reverse(latest.views())) {
-    if (view.size() == 0) continue;
-    const size_t present = std::ranges::count_if(
-        rolls, [&](const wire::NodeRoll* roll) { return ShowsMembership(roll->shards(shard).mark(), view); });
-    const bool is_first = !missing;
-    missing = std::max(missing.value_or(0), view.size() - std::min<size_t>(view.size(), present));
-    if (!is_first || (wire::TagOf(view) != last.term() + last.index() && last.index() > 1)) break;
+// A node with an earlier mark cannot say whether the latest counts it. The likeliest are taken to be members,
+// and the sum of their names shows whether they are.
+size_t CountMissing(const wire::PoolMark& latest, Rolls rolls) {
+  std::erase_if(rolls, [&](const RolledNode* node) {
+    return EntryOf(node) == latest.position().index() && !node->roll.mark().has_this_node();
+  });
+  std::ranges::stable_sort(rolls, std::greater(), [](const RolledNode* node) {
+    return std::pair(node->roll.mark().has_this_node(), EntryOf(node));
+  });
+  rolls.resize(std::min<size_t>(rolls.size(), latest.members()));
+  uint64_t sum = 0;
+  size_t sure = 0;
+  for (const RolledNode* node : rolls) {
+    sum += HashOf(node->address, node->incarnation);
+    sure += node->roll.mark().has_this_node() ? 1 : 0;
   }
-  return missing;
+  if (rolls.size() == latest.members() && sum == latest.members_sum()) return 0;
+  return std::max<size_t>(latest.members() - sure, 1);
 }
 
-// Stricter than a server's test, which has a ledger that nothing has yet cast doubt on.
-bool Remembers(const LogState& log, const wire::Position& entry) {
-  return entry.term() == 0 || std::ranges::any_of(log.head.history(), [&](const wire::Position& last) {
-           return last.term() == entry.term() && last.index() >= entry.index();
-         });
+// An operator cannot speak for a node that has lost its marks: its earlier run may have served with others.
+bool KnowsItsPast(const RolledNode* node) {
+  return EntryOf(node) != 0 && std::ranges::all_of(node->roll.shards(), &wire::NodeRoll::Shard::has_synced);
 }
 
-const wire::Mark& LatestMark(const Rolls& rolls, int shard) {
-  const auto progress = [&](const wire::NodeRoll* roll) {
-    const wire::Position& position = roll->shards(shard).mark().position();
-    return std::pair(position.epoch(), position.index());
-  };
-  return std::ranges::max(rolls, {}, progress)->shards(shard).mark();
-}
-
-// Gives the shard's floor, if that is known. An operator cannot speak for a node that has lost its marks: its
-// earlier run may have served with others.
-std::optional<Stamp> CallRoll(const Rolls& rolls, int shard, bool operators_word, Proof& proof) {
-  const wire::Mark& latest = LatestMark(rolls, shard);
-  const LogState log = LogState::Of(latest);
-  bool leased = false;
-  for (const wire::NodeRoll* roll : rolls) {
-    proof.two_histories |= !Remembers(log, roll->shards(shard).mark().position());
-    leased |= roll->shards(shard).leased();
-    operators_word &= roll->shards(shard).has_synced() && roll->shards(shard).mark().position().term() != 0;
-  }
-  const std::optional<size_t> missing = CountMissing(latest, rolls, shard);
-  proof.members_missing = std::max(proof.members_missing, missing.value_or(0));
-  if (missing != 0U || !(leased || operators_word)) return std::nullopt;
-  proof.needs_operators_word |= !leased;
-  Stamp floor = wire::StampOf(latest.floor());
-  for (const wire::Gap& gap : latest.gaps()) floor = std::max(floor, StampAt(gap.epoch(), kLongAgo));
-  return floor;
-}
-
-bool HasMissedNothing(const wire::NodeRoll& roll, std::span<const std::optional<Stamp>> floors) {
-  for (size_t i = 0; const wire::NodeRoll::Shard& shard : roll.shards()) {
-    const std::optional<Stamp>& floor = floors[i++];
-    if (!shard.leased() && !(floor && shard.has_synced() && wire::StampOf(shard.synced()) >= *floor))
-      return false;
-  }
-  return !roll.memory().doubted();
+bool HasMissedNothing(const wire::NodeRoll& roll, const std::optional<wire::PoolMark>& last_mark) {
+  return !roll.memory().doubted() && std::ranges::all_of(roll.shards(), &wire::NodeRoll::Shard::current) &&
+         (roll.leased() || (last_mark && roll.leased_under() >= last_mark->floor()));
 }
 
 }  // namespace
@@ -101,30 +78,31 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
     }
   }
   Rolls rolls;
-  for (const auto& [address, roll] : nodes) {
-    for (const wire::Stock* stock : StocksOf(roll))
+  for (const RolledNode& node : nodes) {
+    for (const wire::Stock* stock : StocksOf(node.roll))
       proof.two_histories |= wire::Contradicts(stock->generation(), proof.generation);
-    const bool of_it = roll.memory().generation().id() == proof.generation.id();
-    if (of_it && proof.shards > 0 && std::cmp_equal(roll.shards_size(), proof.shards)) rolls.push_back(&roll);
-    proof.two_histories |= !of_it && HasALease(roll);
+    const bool of_it = node.roll.memory().generation().id() == proof.generation.id();
+    if (of_it && proof.shards > 0 && std::cmp_equal(node.roll.shards_size(), proof.shards)) rolls.push_back(&node);
+    proof.two_histories |= !of_it && node.roll.leased();
   }
   if (rolls.empty() || latest_known > proof.generation.number()) return proof;
 
-  std::vector<std::optional<Stamp>> floors;
-  floors.reserve(proof.shards);
+  const wire::PoolMark& latest = std::ranges::max(rolls, {}, EntryOf)->roll.mark();
+  for (const RolledNode* node : rolls)
+    proof.two_histories |= EntryOf(node) != 0 && !wire::Remembers(latest, node->roll.mark().position());
   for (int shard = 0; std::cmp_less(shard, proof.shards); ++shard)
-    floors.push_back(CallRoll(rolls, shard, operators_word && rolls.size() == nodes.size(), proof));
-  if (proof.two_histories) {
-    proof.needs_operators_word = false;
-    return proof;
+    proof.two_histories |= ShowTwoHistories(rolls, shard);
+  proof.members_missing = CountMissing(latest, rolls);
+  if (proof.two_histories) return proof;
+
+  const bool leased = std::ranges::any_of(rolls, [](const RolledNode* node) { return node->roll.leased(); });
+  operators_word &= rolls.size() == nodes.size() && std::ranges::all_of(rolls, KnowsItsPast);
+  if (latest.members() > 0 && proof.members_missing == 0 && (leased || operators_word)) {
+    proof.last_mark = latest;
+    proof.needs_operators_word = !leased;
   }
-  for (const wire::NodeRoll* roll : rolls) {
-    if (HasMissedNothing(*roll, floors)) proof.proved.insert(roll->memory().name());
-  }
-  if (std::ranges::count(floors, std::optional<Stamp>()) > 0) return proof;
-  for (int shard = 0; std::cmp_less(shard, proof.shards); ++shard) {
-    const Stamp last_epoch = StampAt(LatestMark(rolls, shard).position().epoch(), kLongAgo);
-    proof.floors.push_back(std::max(floors[shard].value_or(Stamp()), last_epoch));
+  for (const RolledNode* node : rolls) {
+    if (HasMissedNothing(node->roll, proof.last_mark)) proof.proved.insert(node->roll.memory().name());
   }
   return proof;
 }

@@ -1,15 +1,16 @@
 // Which nodes' replicas are proved to have missed no change, when no log can say.
 //
-// A node whose lease is still running has missed none. Nor has one that was last synced no earlier than the
-// floor, if the roll is *full*: every member of the latest view has shown its mark, so no later entry has
-// counted, and the latest mark has the true floor. But other nodes may have taken over from those members
-// while they were all cut off. Only a running lease, or else an operator, can say that none did.
+// A node whose shards are current has missed none while its lease is running. Nor has it if it was last leased
+// under an entry at or above the floor, and the roll is *full*: every member of the latest mark's views has
+// answered, so no later entry has counted, and that mark has the true floor. But other nodes may have taken
+// over from those members while they were all cut off. Only a running lease, or else an operator, can say
+// that none did.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
-#include "base/stamp.h"
 #include "meta/recovery/survey.h"
 
 namespace rangewell::meta {
@@ -18,9 +19,9 @@ struct Proof {
   wire::Generation generation;  // The latest that any node has been in.
   uint32_t shards = 0;
   bool two_histories = false;  // Changes may have been made on both sides, so nothing is proved.
-  size_t members_missing = 0;  // The most, in any shard.
+  size_t members_missing = 0;
   bool needs_operators_word = false;
-  std::vector<Stamp> floors;  // As in wire::Admissions, if the roll is full for every shard.
+  std::optional<wire::PoolMark> last_mark;  // If the roll is full.
   std::set<uint64_t> proved;  // The names of those stocks.
 };
 

@@ -108,7 +108,7 @@ void Surveyor::AskNode(const Run& run, size_t attempt) {
     if (!answered && attempt + 1 < std::min(kAttemptsPerNode, routes_.at(run).size()))
       return AskNode(run, attempt + 1);
     if (answered) {
-      survey_.nodes.push_back({run.first, std::move(*answer->mutable_node_roll())});
+      survey_.nodes.push_back({run.first, std::move(*answer->mutable_node_roll()), run.second});
       for (const wire::NodeRoll::Shard& shard : survey_.nodes.back().roll.shards()) {
         if (!shard.leased() || shard.mark().views().empty()) continue;
         for (const auto& server : shard.mark().views().rbegin()->servers()) AddServer(server.address());

@@ -18,6 +18,7 @@ namespace rangewell::meta {
 struct RolledNode {
   std::string address;
   wire::NodeRoll roll;
+  uint64_t incarnation = 0;
 };
 
 struct Survey {

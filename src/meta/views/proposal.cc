@@ -152,7 +152,7 @@ bool Proposal::AddName(RunHash run) {
     return true;
   }
   for (const wire::MemberRenewal* renewal : renewals_) {
-    const auto name = std::ranges::find(renewal->names(), run, HashOf);
+    const auto name = std::ranges::find(renewal->names(), run, [](const auto& each) { return HashOf(each); });
     if (name == renewal->names().end()) continue;
     *delta_.add_names() = *name;
     return true;

@@ -30,7 +30,7 @@ View Parsed(const wire::StoredView& stored, const RunHashes& before) {
 
 }  // namespace
 
-RunHash HashOf(const wire::NodeName& name) { return StableHash(name.address()) ^ name.incarnation(); }
+RunHash HashOf(const std::string& address, uint64_t incarnation) { return StableHash(address) ^ incarnation; }
 
 wire::StoredView Stored(const View& view, const RunHashes& before) {
   const auto assign = [](auto* field, const auto& values) { field->Assign(values.begin(), values.end()); };

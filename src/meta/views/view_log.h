@@ -25,7 +25,8 @@ using RunHashes = std::vector<RunHash>;  // In order.
 // Stands for the nodes of earlier generations, which no log names.
 inline constexpr RunHash kNameless = 0;
 
-RunHash HashOf(const wire::NodeName& name);
+RunHash HashOf(const std::string& address, uint64_t incarnation);
+inline RunHash HashOf(const wire::NodeName& name) { return HashOf(name.address(), name.incarnation()); }
 
 struct View {
   uint64_t number = 0;  // Of the entry that made it.
