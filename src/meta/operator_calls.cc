@@ -1,6 +1,7 @@
 // The part of a Server that answers operators: status, drains, `forget` and `recover`.
 #include "meta/figures.h"
 #include "meta/server.h"
+#include "meta/views/proposal.h"
 #include "wire/absent_nodes.h"
 
 namespace rangewell::meta {
@@ -35,7 +36,7 @@ wire::Message Server::Drain(const wire::Drain& drain) {
   return wire::ResponseMessage(wire::OK);
 }
 
-// Each server sees to its own shards, so the operator asks them all.
+// The keeper sees to the roster, and then each server to its own shards, so the operator asks them all.
 void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   const std::string& dead = forget.address();
   if (roster_.AnyRunAt(dead, [&](const NodeInfo& run) { return roster_.HeardOfLate(run); }) ||
@@ -45,9 +46,10 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
     return respond(membership_->halted()
                        ? NoLedger()
                        : wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
-  if (!shards_->AllOpen()) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
+  const ViewLog* counted = grants_->counted();
+  if (!shards_->AllOpen() || counted == nullptr) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
   const NodeInfo* listed = roster_.Find(dead);
-  const bool known = shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
+  const bool known = Names(*counted, dead) || shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
   // The operator may be wrong, and a node that is only paused would serve on when it wakes.
   const auto may_have_lease = [&](const NodeInfo& run) {
@@ -55,26 +57,16 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   };
   if (roster_.AnyRunAt(dead, may_have_lease))
     return respond(wire::ResponseMessage(wire::RETRY, "the node's last lease has yet to run out"));
+  if (Awaits(*counted, roster_, dead) || Awaits(*grants_->latest(), roster_, dead)) {
+    keeper_->Forget(dead);
+    return respond(wire::ResponseMessage(wire::RETRY, "the log of views has yet to forget it"));
+  }
 
   for (NodeInfo& node : roster_.nodes()) {
     node.forgotten |= node.address() == dead;
     if (dead == wire::kAbsentNodes || node.address() == dead) roster_.EndRestartAt(node.address());
   }
-  const auto waiting = std::make_shared<size_t>(1);
-  const auto done = std::make_shared<bool>(true);
-  const auto counted = [waiting, done, respond] {
-    if (--*waiting > 0) return;
-    respond(*done ? wire::ResponseMessage(wire::OK)
-                  : wire::ResponseMessage(wire::RETRY, "nodes are joining"));
-  };
-  shards_->ForEach([&](Shard& shard) {
-    ++*waiting;
-    *done &= shard.tenure().views().Forget(dead);
-    shard.tenure().checkpoints().drives().Forget(dead);
-    shard.absent_holders().Forget(dead);
-    shard.tenure().log().WhenCounted(counted);
-  });
-  counted();
+  shards_->Forget(dead, [respond] { respond(wire::ResponseMessage(wire::OK)); });
 }
 
 void Server::CallRoll(const wire::RollCall& call, const Respond& respond) {
@@ -135,7 +127,6 @@ wire::Description Server::Describe() {
   for (const std::string& node : UnprovedNodes()) description.add_unproved(node);
   RefreshCensus([] {});
   std::map<NodeId, uint64_t> stranded;
-  std::set<std::string> awaited;
   std::set<uint64_t> left_out;
   shards_->ForEach([&](Shard& shard) {
     bool served = membership_->confirmed() && !logs_stalled() && shard.Serves();
@@ -145,10 +136,9 @@ wire::Description Server::Describe() {
     description.set_single_copy(description.single_copy() + shard.census().single_copies);
     for (const auto& [node, count] : shard.census().stranded) stranded[node] += count;
     for (const uint64_t drive : shard.tenure().checkpoints().drives().LongLeftOut()) left_out.insert(drive);
-    awaited.insert(shard.tenure().views().awaited_servers().begin(),
-                   shard.tenure().views().awaited_servers().end());
   });
   description.mutable_drives_left_out()->Assign(left_out.begin(), left_out.end());
+  const std::set<std::string>& awaited = membership_->closings().awaited_servers();
   description.mutable_awaited_servers()->Assign(awaited.begin(), awaited.end());
   for (const NodeInfo& node : roster_.nodes()) {
     if (!IsListed(node)) continue;

@@ -12,6 +12,7 @@
 #include "meta/config.h"
 #include "meta/forwarder.h"
 #include "meta/node_streams.h"
+#include "meta/views/keeper.h"
 #include "rangewell/status.h"
 #include "wire/acceptor.h"
 #include "wire/fields.h"
@@ -98,6 +99,7 @@ class Server {
   std::optional<Membership> membership_;
   std::optional<Grants> grants_;
   std::optional<Polls> polls_;
+  std::optional<Keeper> keeper_;
   std::optional<Quotas> quotas_;
   std::optional<ShardSet> shards_;
   std::optional<NodeStreams> nodes_;

@@ -91,6 +91,7 @@ constexpr FieldLimit kRolledShard[] = {Nested(NodeRoll::Shard::kMarkFieldNumber,
 constexpr FieldLimit kNodeRoll[] = {
     Nested(NodeRoll::kMemoryFieldNumber, kStock),
     Nested(NodeRoll::kMarkFieldNumber, kPoolMark),
+    Repeated(kMaxItemsPerReport, Address(NodeRoll::kServersFieldNumber)),
     Repeated(kMaxShards, Nested(NodeRoll::kShardsFieldNumber, kRolledShard)),
     Repeated(kMaxItemsPerReport, Nested(NodeRoll::kDrivesFieldNumber, kStock)),
     Nested(NodeRoll::kQuotasFieldNumber, kQuotas)};

@@ -109,10 +109,7 @@ void Surveyor::AskNode(const Run& run, size_t attempt) {
       return AskNode(run, attempt + 1);
     if (answered) {
       survey_.nodes.push_back({run.first, std::move(*answer->mutable_node_roll()), run.second});
-      for (const wire::NodeRoll::Shard& shard : survey_.nodes.back().roll.shards()) {
-        if (!shard.leased() || shard.mark().views().empty()) continue;
-        for (const auto& server : shard.mark().views().rbegin()->servers()) AddServer(server.address());
-      }
+      for (const std::string& server : survey_.nodes.back().roll.servers()) AddServer(server);
     }
     --nodes_awaited_;
     Advance();

@@ -54,6 +54,15 @@ void MetaLinks::TakeList(Link& link, const google::protobuf::RepeatedPtrField<st
   for (const std::string& address : metas) Add(address);
 }
 
+std::set<std::string> MetaLinks::Named() const {
+  std::set<std::string> named;
+  for (const auto& [address, link] : links_) {
+    named.insert(link.metas_.begin(), link.metas_.end());
+    if (loop_.Now() < link.last_named_ + kLease) named.insert(address);
+  }
+  return named;
+}
+
 void MetaLinks::ForgetList(Link& link) {
   for (const std::string& address : std::exchange(link.metas_, {})) {
     if (const auto named = links_.find(address); named != links_.end())

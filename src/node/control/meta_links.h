@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <ranges>
+#include <set>
 
 #include "node/config.h"
 #include "node/control/inventory.h"
@@ -58,6 +59,7 @@ class MetaLinks {
 
   // The servers that this one has listed in a heartbeat. None means that they have not changed.
   void TakeList(Link& link, const google::protobuf::RepeatedPtrField<std::string>& metas);
+  std::set<std::string> Named() const;  // Those that any has listed within a lease.
   // Otherwise every node's streams would be closed under it when the old secret is withdrawn.
   void FollowSecret();
   void RedialAll(const std::string& why);
