@@ -80,7 +80,7 @@ void AddressChecks::Conclude(NodeInfo& node, bool answered) {
   const bool succeeds = answered && node.reach != NodeInfo::kReached &&
                         roster_.AnyRunAt(node.address(), [&](const NodeInfo& run) { return &run != &node; });
   if (node.up()) roster_.Checked(node, answered);
-  if (node.out_of_reach() != was_out_of_reach || succeeds) on_change_();
+  if (node.out_of_reach() != was_out_of_reach || succeeds) on_change_(node.id);
   const auto ended = under_way_.extract(node.id);
   for (const auto& waiting : ended.mapped().waiting) waiting(answered);
 }

@@ -13,7 +13,8 @@ namespace rangewell::meta {
 class AddressChecks {
  public:
   // `on_change` is called when a node has gone out of reach, has come back, or has taken another's address.
-  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster, io::Callback on_change)
+  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster,
+                std::function<void(NodeId)> on_change)
       : loop_(loop),
         credentials_(std::move(credentials)),
         roster_(roster),
@@ -43,7 +44,7 @@ class AddressChecks {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   Roster& roster_;
-  io::Callback on_change_;
+  std::function<void(NodeId)> on_change_;
   std::map<NodeId, Question> under_way_;
 };
 

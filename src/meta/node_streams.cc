@@ -120,7 +120,7 @@ void NodeStreams::Pass(NodeInfo& node, wire::NodeHeartbeat& heartbeat) {
   if (node.heartbeat.asks_poll() && parts_.grants.StayOf(node) == 0) parts_.polls.TakeHeartbeat(node);
   if (!drain_begins) return;
   parts_.quotas.StopCounting(node.id);
-  parts_.shards.ReviewAll();
+  parts_.shards.ReviewEntriesOf(node.id);
 }
 
 bool NodeStreams::IsEnrolled(uint64_t peer) const {

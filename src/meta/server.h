@@ -94,7 +94,8 @@ class Server {
   uint64_t announced_generation_ = 0;
   std::vector<uint64_t> announced_members_;
   Roster roster_;
-  AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
+  AddressChecks address_checks_{loop_, config_.credentials, roster_,
+                                [this](NodeId node) { shards_->ReviewEntriesOf(node); }};
   Forwarder forwarder_{loop_, config_.credentials};
   std::optional<Membership> membership_;
   std::optional<Grants> grants_;

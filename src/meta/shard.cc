@@ -18,15 +18,20 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
 }  // namespace
 
 Shard::Shard(Services& services, uint32_t index, uint64_t least_epoch)
-    : services_(services),
-      tenure_(services, index, least_epoch, [this](const Places::Moves&) { ReviewAll(); }) {}
+    : services_(services), tenure_(services, index, least_epoch, [this](const Places::Moves& moves) {
+        ReviewEntriesOf(moves.nodes);
+      }) {}
 
 bool Shard::HeardFromAllNodes() { return open() && tenure_.attachments().AllAre(Attachment::kSynced); }
 
 void Shard::ReviewAll() {
+  if (open()) reconciler_.ReviewAll();
+}
+
+void Shard::ReviewEntriesOf(const std::vector<NodeId>& nodes) {
   if (!open()) return;
-  catalog_.NoteAttachmentChanged();
-  reconciler_.ReviewAll();
+  for (const NodeId node : nodes) reconciler_.ReviewEntriesOf(node);
+  reconciler_.ReviewUnsettled();
   retirements_.AdvanceAll();
 }
 
@@ -44,7 +49,7 @@ bool Shard::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) 
 
 bool Shard::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   if (!tenure_.TakeReport(node, report)) return false;
-  if (report.kind() == wire::ShardReport::LAPSED) ReviewAll();
+  if (report.kind() == wire::ShardReport::LAPSED) ReviewEntriesOf({node.id});
   return true;
 }
 
@@ -54,7 +59,7 @@ void Shard::EndInventory(NodeId node) {
     if (attachment.serial != serial || attachment.state != Attachment::kListing) return;
     last_inventory_ = services_.loop.Now();
     tenure_.EndInventory(node);
-    ReviewAll();
+    ReviewEntriesOf({node});
   };
   // The standby may take it for a node whose copies it knows, so it must hear of them before they are served.
   const Attachment& attachment = tenure_.attachments()[node];
@@ -65,7 +70,7 @@ void Shard::EndInventory(NodeId node) {
 
 void Shard::NodeDown(NodeId node) {
   tenure_.NodeDown(node);
-  ReviewAll();
+  ReviewEntriesOf({node});
 }
 
 void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,

@@ -71,6 +71,7 @@ class Shard {
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
   void NodeDown(NodeId node);
   void ReviewAll();
+  void ReviewEntriesOf(const std::vector<NodeId>& nodes);  // Something has befallen them.
 
   // These pass a use on to the holders that have not seen it.
   void TakeUse(NodeId node, const wire::Uses::Use& use);

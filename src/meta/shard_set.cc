@@ -78,7 +78,8 @@ void ShardSet::FollowMap() {
     ForEach([](Shard& shard) { shard.tenure().AdvanceSoon(); });
   }
   services_.default_replicas = wire::ReplicasOf(map);
-  if (std::exchange(services_.shedding, wire::Sheds(map)) != wire::Sheds(map)) ReviewAll();
+  if (std::exchange(services_.shedding, wire::Sheds(map)) != wire::Sheds(map))
+    ForEach([](Shard& shard) { shard.ReviewAll(); });
 
   int taken = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {

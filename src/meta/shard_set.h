@@ -36,8 +36,8 @@ class ShardSet {
               wire::Placement& placement);
   // As many as there is time for, beginning with the oldest. `done` may be called at once.
   void RefreshCensuses(io::Callback done);
-  void ReviewAll() const {
-    ForEach([](Shard& shard) { shard.ReviewAll(); });
+  void ReviewEntriesOf(NodeId node) const {
+    ForEach([node](Shard& shard) { shard.ReviewEntriesOf({node}); });
   }
 
   // Says whether some shard has yet to sync the node.

@@ -69,7 +69,9 @@ AbsentHolders::AbsentHolders(Catalog& catalog)
 
 void AbsentHolders::Tick() {
   timer_->Set(services_.loop.Now() + kHeartbeatInterval, [this] { Tick(); });
-  if (!catalog_.tenure().open() || !services_.membership.confirmed() || !passing_for_.empty()) return;
+  if (!catalog_.tenure().open() || !services_.membership.confirmed() || !passing_for_.empty() ||
+      !catalog_.lists_are_whole())
+    return;
   FindNodesAway();
   if (!passing_for_.empty()) return ContinuePass();
   if (services_.loop.Now() >= next_look_) EndNeedless();
@@ -96,15 +98,17 @@ void AbsentHolders::FindNodesAway() {
 }
 
 void AbsentHolders::ContinuePass() {
-  passed_ = catalog_.tenure().index()->ForSome(passed_, kEntriesPerStep, [&](const Entry& entry) {
-    for (const Copy& copy : entry.copies) {
-      if (!passing_for_.contains(copy.node)) continue;
-      if (entry.phase < Entry::kLive) away_.at(copy.node).passed = false;
-      catalog_.IssueReceipt(entry, copy);
-    }
-  });
-  if (passed_) return services_.reconciler_turns.Run(0, lifetime_.Guard([this] { ContinuePass(); }));
-  passing_for_.clear();
+  for (size_t left = kEntriesPerStep; !passing_for_.empty(); --left) {
+    if (left == 0) return services_.reconciler_turns.Run(0, lifetime_.Guard([this] { ContinuePass(); }));
+    const NodeId node = *passing_for_.begin();
+    const auto issue = [&](const Entry& entry) {
+      const Copy* copy = entry.CopyOn(node);
+      if (copy == nullptr) return;
+      if (entry.phase < Entry::kLive) away_.at(node).passed = false;
+      catalog_.IssueReceipt(entry, *copy);
+    };
+    if (!catalog_.VisitNext(node, position_, issue)) passing_for_.erase(node);
+  }
   EndNeedless();
   WriteSome();
 }

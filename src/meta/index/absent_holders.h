@@ -38,8 +38,8 @@ class AbsentHolders {
   Services& services_;
   Receipts& receipts_;
   std::map<NodeId, Away> away_;
-  std::set<NodeId> passing_for_;       // The pass over the index that is under way, if any,
-  std::optional<std::string> passed_;  // and how far it has got.
+  std::set<NodeId> passing_for_;    // The nodes whose entries are being visited,
+  Catalog::ListPosition position_;  // and how far that has got with the first.
   bool writing_ = false;
   Time next_look_ = kLongAgo;
   std::unique_ptr<io::Timer> timer_;

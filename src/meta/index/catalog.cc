@@ -27,10 +27,37 @@ Entry* Catalog::Current(Entry* entry) {
     entry->manifest_asked = false;
     entry->review_at = kNever;
     entry->repair_ticket.reset();
+    entry->unsettled = false;
+    AddToLists(*entry);
     for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = copy.opening = copy.item_asked = false;
   }
   DropUnlisted(*entry);
   return entry;
+}
+
+void Catalog::AddToLists(const Entry& entry) {
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kGone) lists_.Add(copy.node, entry.key);
+  }
+}
+
+void Catalog::SetUnsettled(Entry& entry, bool unsettled) {
+  if (entry.unsettled == unsettled) return;
+  entry.unsettled = unsettled;
+  unsettled ? lists_.Add(kUnsettled, entry.key) : lists_.Remove(kUnsettled, entry.key);
+}
+
+bool Catalog::VisitNext(Shortlists::List list, ListPosition& position,
+                        const std::function<void(Entry&)>& visit) {
+  position = lists_.Next(list, position);
+  if (!position) return false;
+  for (Entry* entry = index().Seek(position->first, "");
+       entry != nullptr && StableHash(entry->key) <= position->last;) {
+    const std::string key = entry->key;
+    visit(*Current(entry));
+    entry = index().Next(key);
+  }
+  return true;
 }
 
 Entry* Catalog::Next(const std::optional<std::string>& key) { return Current(index().Next(key)); }
@@ -62,6 +89,7 @@ Entry& Catalog::Begin(const std::string& key, const Version& version) {
   entry.version = version;
   entry.term = tenure_.term();
   entry.copies = std::move(away);
+  AddToLists(entry);
   return entry;
 }
 
@@ -69,6 +97,10 @@ void Catalog::Erase(Entry& entry) {
   ++services_.stats.retirements;
   tenure_.checkpoints().NoteDrop(entry.key);
   services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kGone) lists_.Remove(copy.node, entry.key);
+  }
+  SetUnsettled(entry, false);
   index().Erase(entry);
 }
 
@@ -82,6 +114,8 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (before == Copy::kHeld && state == Copy::kGone && !copy.reported_gone)
     copy.failed |= AwaitsDrive(services_.roster[node], services_.loop.Now());
   if (before == state) return;
+  if (before == Copy::kGone) lists_.Add(node, entry.key);
+  if (state == Copy::kGone) lists_.Remove(node, entry.key), SetUnsettled(entry, true);
 
   // The standby names a node from when its copy is ordered. If it names one too many, a reader tries another.
   services_.feed.Changed(shard(), entry.key, /*urgent=*/state == Copy::kHeld && before != Copy::kOrdered);

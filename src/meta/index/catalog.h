@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "meta/index/shortlists.h"
 #include "meta/ownership/tenure.h"
 
 namespace rangewell::meta {
@@ -45,10 +46,15 @@ class Catalog {
   Entry& Begin(const std::string& key, const Version& version);
   void Erase(Entry& entry);
 
-  template <typename F>
-  void ForEach(F visit) const {
-    index().ForEach(visit);
-  }
+  // An entry is on the list of each node that has a copy which is not gone, from when this owner first uses
+  // it. It is also on this list from when it loses a copy, until a review finds nothing amiss.
+  static constexpr Shortlists::List kUnsettled = Shortlists::kExtra;
+  void SetUnsettled(Entry& entry, bool unsettled);
+  // Visits the list's next entry, and rarely others with it. It may be erased meanwhile. False at the end.
+  using ListPosition = std::optional<Shortlists::Hashes>;
+  bool VisitNext(Shortlists::List list, ListPosition& position, const std::function<void(Entry&)>& visit);
+  bool lists_are_whole() const { return lists_are_whole_; }
+  void NoteAllUsed() { lists_are_whole_ = true; }
 
   // Every change of a copy's state goes through here, which tells the standby.
   void Set(Entry& entry, NodeId node, Copy::State state);
@@ -124,6 +130,7 @@ class Catalog {
 
   Index& index() const { return *tenure_.index(); }
   Entry* Current(Entry* entry);
+  void AddToLists(const Entry& entry);
   bool IsUnlisted(const Copy& copy) const;
   void Count(NodeId node, Unheard& unheard) const;
   const Findings& Survey() const;
@@ -131,6 +138,8 @@ class Catalog {
   Services& services_;
   Tenure& tenure_;
   mutable Findings survey_;
+  Shortlists lists_;
+  bool lists_are_whole_ = false;
   Lifetime lifetime_;
 };
 

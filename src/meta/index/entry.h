@@ -107,6 +107,7 @@ struct Entry {
   bool inherited = false;       // It was put under an earlier owner.
   bool was_lost : 1 = false;    // When it began to retire.
   bool unfinished : 1 = false;  // Its writer was last told that replicas are missing, and will be back.
+  bool unsettled : 1 = false;   // See Catalog::kUnsettled.
   bool manifest_asked = false;
   bool seen_together = false;  // This owner knows that all its replicas have existed at one time.
   bool described = false;      // Its origin, size and replica set are known, from its put or from a holder.

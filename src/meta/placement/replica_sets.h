@@ -40,9 +40,10 @@ class ReplicaSets {
   static ReplicaSet RunsOf(const std::vector<NodeInfo*>& holders, size_t replicas);
   void Complete(Entry& entry, const ReplicaSet& confirmed);
 
+  bool IsSound(const Entry& entry, Incarnation member) const;  // It is in touch, stays, and has its replica.
+
  private:
   bool HasEvicted(const Entry& entry, Incarnation member) const;
-  bool IsSound(const Entry& entry, Incarnation member) const;
   bool MayBeBackSoon(Incarnation member) const;
   void Admit(Entry& entry, const NodeInfo& holder) const;
   void TellHolders(Entry& entry, const ReplicaSet& before);

@@ -53,43 +53,90 @@ void Reconciler::ReviewDue() {
   if (!agenda_.empty()) timer_->Set(agenda_.begin()->review_at, InTurn(&Reconciler::ReviewDue));
 }
 
+void Reconciler::ReviewAll() {
+  all_due_ = true;
+  PassSoon();
+}
+
+void Reconciler::ReviewEntriesOf(NodeId node) {
+  lists_due_.insert(node);
+  ReviewUnsettled();
+}
+
+// That list is the last in a pass, so it has the entries that the others have shown to be unsettled.
+void Reconciler::ReviewUnsettled() {
+  lists_due_.insert(Catalog::kUnsettled);
+  PassSoon();
+}
+
 // After a takeover it waits a moment for the nodes' inventories, which would otherwise each begin a pass. But
 // only a pass notes the evictions that they show, and until then a node that fails takes that news along.
-void Reconciler::ReviewAll() {
-  pass_again_ = passed_.has_value();
-  if (!std::exchange(passing_, true))
-    pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kAwaitInventories),
-                     InTurn(&Reconciler::ContinuePass));
+void Reconciler::PassSoon() {
+  if (pass_ != Pass::kNone) return;
+  pass_ = Pass::kDue;
+  pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kAwaitInventories),
+                   InTurn(&Reconciler::ContinuePass));
+}
+
+bool Reconciler::BeginPass() {
+  lists_ = std::exchange(lists_due_, {});
+  const bool all = std::exchange(all_due_, false);
+  if (all) lists_.clear();
+  lost_ = 0;
+  pass_ = all || !lists_.empty() ? Pass::kUnderWay : Pass::kNone;
+  return pass_ == Pass::kUnderWay;
 }
 
 void Reconciler::ContinuePass() {
   for (int i = 0; i < kReviewsPerTurn; ++i) {
-    if (!passed_) lost_ = 0;
-    Entry* entry = catalog_.Next(passed_);
-    if (entry == nullptr) {
-      passed_.reset();
-      if (lost_ > std::max(kLostEntriesKept, catalog_.size() / 2))
-        services_.loop.Post(lifetime_.Guard([this] { catalog_.ForgetAbsentNodes([this] { ReviewAll(); }); }));
-      passing_ = std::exchange(pass_again_, false);
-      if (!passing_) return;
-    } else {
-      passed_ = entry->key;
-      ReviewNow(*entry);
-    }
+    if (pass_ == Pass::kDue && !BeginPass()) return;
+    if (ReviewNextOfPass()) continue;
+    pass_ = Pass::kDue;
+    if (lost_ > std::max(kLostEntriesKept, catalog_.size() / 2))
+      services_.loop.Post(lifetime_.Guard([this] { catalog_.ForgetAbsentNodes([this] { ReviewAll(); }); }));
   }
   pass_timer_->Set(services_.loop.Now(), InTurn(&Reconciler::ContinuePass));
+}
+
+// False at its end.
+bool Reconciler::ReviewNextOfPass() {
+  if (!lists_.empty()) {
+    if (catalog_.VisitNext(*lists_.begin(), position_, [this](Entry& entry) { ReviewNow(entry); }))
+      return true;
+    lists_.erase(lists_.begin());
+    if (!lists_.empty()) lost_ = 0;  // The last has them all.
+    return !lists_.empty();
+  }
+  Entry* entry = catalog_.Next(passed_);
+  if (entry == nullptr) {
+    passed_.reset();
+    catalog_.NoteAllUsed();
+    return false;
+  }
+  passed_ = entry->key;
+  ReviewNow(*entry);
+  return true;
+}
+
+// Nothing that befalls a node without a copy of it can then make a difference.
+bool Reconciler::IsSettled(const Entry& entry) const {
+  const auto sound = [&](Incarnation member) { return replica_sets_.IsSound(entry, member); };
+  return !entry.replica_set.empty() && std::ranges::all_of(entry.replica_set, sound) &&
+         !entry.repair_ticket && !catalog_.HasExpired(entry);
 }
 
 void Reconciler::ReviewNow(Entry& entry) {
   const Time now = services_.loop.Now();
   entry.in_agenda.unlink();
   entry.review_at = kNever;
+  ++services_.stats.reviews;
   if (entry.phase != Entry::kLive) return;
   const auto congested = [&](const Copy& copy) { return services_.roster[copy.node].congested(); };
   if (std::ranges::any_of(entry.copies, congested)) return Review(entry, NextRetry(kRetryCongestedAfter));
   catalog_.DropUnlisted(entry);
   const Time next = NoteAbsences(entry);
   replica_sets_.Update(entry);
+  catalog_.SetUnsettled(entry, !IsSettled(entry));
   switch (catalog_.StandingOf(entry)) {
     case Catalog::Standing::kReadable:
       return Review(entry, std::min({next, spares_.Review(entry), Repair(entry)}));

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "meta/index/catalog.h"
 #include "meta/index/retirements.h"
@@ -20,9 +21,12 @@ class Reconciler {
   // Has the entry looked at by `when`, or as soon as possible. Call it whenever its copies change.
   void Review(Entry& entry, Time when = kLongAgo);
 
-  // Has every entry looked at, a few at a time. Call it whenever a node comes, goes or begins to drain. Calls
-  // that come while a pass is under way lead to just one more.
+  // These have entries looked at, a few at a time. Calls that come while a pass is under way lead to just one
+  // more. The last two are for when a node comes or goes, and look only at the entries that may depend on
+  // that.
   void ReviewAll();
+  void ReviewEntriesOf(NodeId node);
+  void ReviewUnsettled();
 
   // Whether a replica of it failed and has not been made good.
   bool UnderReplicated(const Entry& entry) const;
@@ -43,7 +47,11 @@ class Reconciler {
 
   io::Callback InTurn(void (Reconciler::*step)());
   void ReviewDue();
+  void PassSoon();
+  bool BeginPass();
   void ContinuePass();
+  bool ReviewNextOfPass();
+  bool IsSettled(const Entry& entry) const;
   void ReviewNow(Entry& entry);
   Time NoteAbsences(Entry& entry);
   Time SilenceCountsFrom(const NodeInfo* node) const;
@@ -69,10 +77,15 @@ class Reconciler {
       agenda_;
   std::unique_ptr<io::Timer> timer_;
   Time last_retry_ = kLongAgo;
-  std::optional<std::string> passed_;  // The last key that the pass under way has looked at.
-  size_t lost_ = 0;                    // The entries found in that pass that only absent nodes may hold.
-  bool passing_ = false;
-  bool pass_again_ = false;
+  // For the next pass.
+  bool all_due_ = true;
+  std::set<Shortlists::List> lists_due_;
+  // The pass under way is over all entries if it has no lists.
+  enum class Pass { kNone, kDue, kUnderWay } pass_ = Pass::kNone;
+  std::set<Shortlists::List> lists_;
+  Catalog::ListPosition position_;
+  std::optional<std::string> passed_;  // The last key that it has looked at.
+  size_t lost_ = 0;                    // The entries that it has found which only absent nodes may hold.
   std::unique_ptr<io::Timer> pass_timer_;
   std::deque<Version> evicted_young_;  // The latest.
   Lifetime lifetime_;
