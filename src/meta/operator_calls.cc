@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kListDownNodesFor = 10min;
 constexpr Duration kReleaseNodesAfter = 1min;
+constexpr Duration kForgetWithin = 1500ms;  // Then the caller asks again.
 
 }  // namespace
 
@@ -36,8 +37,8 @@ wire::Message Server::Drain(const wire::Drain& drain) {
   return wire::ResponseMessage(wire::OK);
 }
 
-// The keeper sees to the roster, and then each server to its own shards, so the operator asks them all.
-void Server::Forget(const wire::Forget& forget, const Respond& respond) {
+// Any server can have the roster forget it. Each then sees to its own shards, so the operator asks them all.
+void Server::Forget(const wire::Forget& forget, const Respond& respond, Time asked) {
   const std::string& dead = forget.address();
   if (roster_.AnyRunAt(dead, [&](const NodeInfo& run) { return roster_.HeardOfLate(run); }) ||
       std::ranges::count(membership_->map().members(), dead, &wire::Member::address) > 0)
@@ -47,9 +48,11 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
                        ? NoLedger()
                        : wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
   const ViewLog* counted = grants_->counted();
-  if (!shards_->AllOpen() || counted == nullptr) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
+  if (!shards_->AllOpen() || counted == nullptr)
+    return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
   const NodeInfo* listed = roster_.Find(dead);
-  const bool known = Names(*counted, dead) || shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
+  const bool known =
+      Names(*counted, dead) || shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
   // The operator may be wrong, and a node that is only paused would serve on when it wakes.
   const auto may_have_lease = [&](const NodeInfo& run) {
@@ -58,8 +61,13 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   if (roster_.AnyRunAt(dead, may_have_lease))
     return respond(wire::ResponseMessage(wire::RETRY, "the node's last lease has yet to run out"));
   if (Awaits(*counted, roster_, dead) || Awaits(*grants_->latest(), roster_, dead)) {
+    if (loop_.Now() > asked + kForgetWithin)
+      return respond(wire::ResponseMessage(wire::RETRY, "the log of views has yet to forget it"));
     keeper_->Forget(dead);
-    return respond(wire::ResponseMessage(wire::RETRY, "the log of views has yet to forget it"));
+    return membership_->AfterNextPoll([this, forget, respond, asked](bool read) {
+      read ? Forget(forget, respond, asked)
+           : respond(wire::ResponseMessage(wire::RETRY, "the ledger does not answer"));
+    });
   }
 
   for (NodeInfo& node : roster_.nodes()) {
@@ -97,7 +105,11 @@ void Server::CallRoll(const wire::RollCall& call, const Respond& respond) {
 bool Server::IsListed(const NodeInfo& node) const {
   if (node.displaced || node.forgotten) return false;
   if (node.up() || loop_.Now() < node.down_since + kListDownNodesFor) return true;
-  return roster_.AnyRunAt(node.address(), [&](const NodeInfo& run) { return shards_->Costs(run.id); });
+  return roster_.AnyRunAt(node.address(), [&](const NodeInfo& run) {
+    const ViewLog::Run* listed =
+        grants_->latest() != nullptr ? grants_->latest()->Find(run.name_hash) : nullptr;
+    return listed != nullptr && !listed->forgotten && shards_->Costs(run.id);
+  });
 }
 
 void Server::ReleaseDeparted() {

@@ -36,18 +36,21 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
 }
 
 void Server::Assemble(ledger::Ledger& ledger) {
-  membership_.emplace(
-      loop_, ledger, config_, roster_,
-      Membership::Hooks{.on_change = [this] { FollowMap(); },
-                        .on_read = [this] { grants_->Follow(), keeper_->Advance(); },
-                        .describe = [this](wire::MemberRenewal& renewal) { grants_->Describe(renewal), keeper_->Describe(renewal); }});
+  membership_.emplace(loop_, ledger, config_, roster_,
+                      Membership::Hooks{.on_change = [this] { FollowMap(); },
+                                        .on_read = [this] { grants_->Follow(), keeper_->Advance(); },
+                                        .describe =
+                                            [this](wire::MemberRenewal& renewal) {
+                                              grants_->Describe(renewal), keeper_->Describe(renewal);
+                                            }});
   grants_.emplace(
       loop_, *membership_, roster_,
       Grants::Hooks{.on_change = [this] { shards_->FollowViews(); },
                     .answer_soon = [this](NodeId node) { nodes_->HeartbeatSoon(node); },
                     .on_refuted = [this] { polls_->StopBefore(membership_->next_generation()); }});
   polls_.emplace(loop_, *membership_, roster_);
-  keeper_.emplace(loop_, ledger, *membership_, roster_, [this](NodeId node) { return shards_->HasSynced(node); });
+  keeper_.emplace(loop_, ledger, *membership_, roster_,
+                  [this](NodeId node) { return shards_->HasSynced(node); });
   quotas_.emplace(loop_, config_.credentials, *membership_, roster_);
   shards_.emplace(loop_, config_.credentials, ledger, *membership_, roster_, *grants_, stats_,
                   [this](NodeId node) { nodes_->NewsSoon(node); });
@@ -158,7 +161,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       return message.drain().dry_run() ? CheckDrain(message.drain(), respond)
                                        : respond(Drain(message.drain()));
     case wire::Message::kForget:
-      return Forget(message.forget(), respond);
+      return Forget(message.forget(), respond, loop_.Now());
     case wire::Message::kRollCall:
       return CallRoll(message.roll_call(), respond);
     case wire::Message::kNodeRoll:

@@ -78,7 +78,7 @@ class Server {
   Respond Measured(const wire::Message& change, Respond respond);
   void CheckDrain(const wire::Drain& drain, const Respond& respond);
   wire::Message Drain(const wire::Drain& drain);
-  void Forget(const wire::Forget& forget, const Respond& respond);
+  void Forget(const wire::Forget& forget, const Respond& respond, Time asked);
   wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader);
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 

@@ -66,7 +66,8 @@ constexpr FieldLimit kForget[] = {Address(Forget::kAddressFieldNumber)};
 constexpr FieldLimit kQuotaCall[] = {Bytes(QuotaCall::kNameSpaceFieldNumber, kMaxNamespaceBytes)};
 constexpr FieldLimit kQuotaUses[] = {Repeated(kMaxQuotas, Nested(QuotaUses::kUsesFieldNumber))};
 
-constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
+constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber),
+                                Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
                                 Repeated(64, Nested(Mark::kGapsFieldNumber))};
 constexpr FieldLimit kPoolMark[] = {Nested(PoolMark::kPositionFieldNumber),
                                     Repeated(kTermsInAMark, Nested(PoolMark::kHistoryFieldNumber))};
@@ -137,7 +138,9 @@ constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMax
 
 // --- Scopes
 
-bool MayRead(const access::Grant& grant, const VersionId& version) { return grant.AllowsReading(VersionOf(version)); }
+bool MayRead(const access::Grant& grant, const VersionId& version) {
+  return grant.AllowsReading(VersionOf(version));
+}
 bool MayRead(const access::Grant& grant, const std::string& key) { return grant.Allows(Right::kRead, key); }
 bool MayWrite(const access::Grant& grant, const std::string& key) { return grant.Allows(Right::kWrite, key); }
 bool MayCreate(const access::Grant& grant, const auto& object) {
@@ -150,11 +153,11 @@ bool Unscoped(const access::Grant&, const Message&) { return true; }
 }  // namespace
 
 // Each use is a rule of its own. `in_scope` is an expression in `grant` and `message`.
-#define RW_RULE(right, fields, in_scope)                                                              \
-  {                                                                                                   \
-    static constexpr Rule kRule(right, fields,                                                        \
-                                [](const access::Grant& grant, const Message& message) { return in_scope; }); \
-    return &kRule;                                                                                    \
+#define RW_RULE(right, fields, in_scope)                                                             \
+  {                                                                                                  \
+    static constexpr Rule kRule(                                                                     \
+        right, fields, [](const access::Grant& grant, const Message& message) { return in_scope; }); \
+    return &kRule;                                                                                   \
   }
 
 // The switch has no default, so that the compiler asks for a rule for each new type.

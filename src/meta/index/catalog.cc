@@ -298,7 +298,8 @@ Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* en
 }
 
 std::optional<wire::Message> Catalog::Refusal(const Unheard& unheard) const {
-  if (const auto& servers = services_.membership.closings().awaited_servers(); unheard.leased && !servers.empty())
+  if (const auto& servers = services_.membership.closings().awaited_servers();
+      unheard.leased && !servers.empty())
     return wire::ResponseMessage(wire::UNAVAILABLE, wire::AdviceToForget({servers.begin(), servers.end()}));
   if (unheard.passed_by && tenure_.tombstones().full()) {
     return wire::ResponseMessage(

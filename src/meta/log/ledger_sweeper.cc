@@ -69,10 +69,11 @@ void LedgerSweeper::DeleteUnusedLists() {
 
   const auto shards = static_cast<uint32_t>(membership_.map().shards_size());
   std::vector<ledger::Scan> ranges = ObsoleteRanges(membership_.views().head());
-  ranges.insert(ranges.end(), {keys::Under(keys::kOldRecords),
-                               keys::Under(keys::kOldRegistries),
-                               {.begin = keys::Head(shards), .end = keys::Under(keys::kHeads).end},
-                               {.begin = keys::Tombstones(shards), .end = keys::Under(keys::kTombstones).end}});
+  ranges.insert(ranges.end(),
+                {keys::Under(keys::kOldRecords),
+                 keys::Under(keys::kOldRegistries),
+                 {.begin = keys::Head(shards), .end = keys::Under(keys::kHeads).end},
+                 {.begin = keys::Tombstones(shards), .end = keys::Under(keys::kTombstones).end}});
   DeleteRanges(std::move(ranges));
 }
 

@@ -11,8 +11,8 @@
 namespace rangewell::meta {
 
 // Each server deletes the lists of nodes that it has made. The first shard's owner also deletes those of
-// former members, the logs of shards that only an earlier pool had, the view log from before its snapshot, and
-// the records of release 0.1.
+// former members, the logs of shards that only an earlier pool had, the view log from before its snapshot,
+// and the records of release 0.1.
 class LedgerSweeper {
  public:
   LedgerSweeper(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, const NodeLists& lists,

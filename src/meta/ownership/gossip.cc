@@ -35,7 +35,9 @@ RunHashes Hearing::Beyond(const Hearing& other) const {
 }
 
 bool Hearing::IsBetterInSome(const Hearing& other) const {
-  const auto well = [&](RunHash run) { return Hears(run) && !std::ranges::binary_search(renewal_.weak(), run); };
+  const auto well = [&](RunHash run) {
+    return Hears(run) && !std::ranges::binary_search(renewal_.weak(), run);
+  };
   return std::ranges::any_of(Beyond(other), well) || std::ranges::any_of(other.renewal_.weak(), well);
 }
 

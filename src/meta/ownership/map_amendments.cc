@@ -42,8 +42,7 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
     if (other.id() == id_ || other.leaving() || other.cut_off() || watch == nullptr) return false;
     const size_t theirs = watch->nodes;
     const bool steadier = !watch->renewal.unsteady() && !Steady();
-    return IsBetterInformed(*watch) || theirs > 2 * UsableNodes() ||
-           (steadier && 2 * theirs > nodes_up_);
+    return IsBetterInformed(*watch) || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
   });
 }
 
@@ -90,7 +89,8 @@ void Membership::Amend(const StoredMap& stored) {
 void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const {
   for (auto member = next.mutable_members()->begin(); member != next.mutable_members()->end();) {
     const Watch* watch = watches_.Find(member->id());
-    if (member->id() == id_ || watch == nullptr || !watch->silent() || transaction.guards.size() > kMaxExpulsionsAtOnce) {
+    if (member->id() == id_ || watch == nullptr || !watch->silent() ||
+        transaction.guards.size() > kMaxExpulsionsAtOnce) {
       ++member;
       continue;
     }

@@ -141,6 +141,7 @@ wire::MemberRenewal Membership::Describe(size_t nodes) {
   const Watch* keeper = watches_.keeper() != id_ ? watches_.Find(watches_.keeper()) : nullptr;
   DescribeHearing(roster_, views_.latest().get(), keeper != nullptr ? &keeper->renewal : nullptr, renewal);
   hooks_.describe(renewal);
+  if (unproven()) renewal.clear_acts();
   return renewal;
 }
 
@@ -157,7 +158,8 @@ void Membership::RenewSoon() {
 }
 
 void Membership::Hurry() {
-  const Time next = std::max(loop_.Now(), last_hurried_ + kHurriedPausePerMember * std::max(map_.members_size(), 2));
+  const Time next =
+      std::max(loop_.Now(), last_hurried_ + kHurriedPausePerMember * std::max(map_.members_size(), 2));
   if (hurry_timer_->pending() || next > hurried_until_) return;
   hurry_timer_->Set(next, [this] {
     last_hurried_ = loop_.Now();
@@ -281,7 +283,7 @@ void Membership::Follow(const Poll& poll, const ledger::Page& page, const Stored
   if (!halted()) {
     revision_ = std::max(revision_, page.revision);
     watches_.Take(page, poll.began, map_, views_.latest().get(), id_, Describe(UsableNodes()));
-    if (views_.latest()) closings_.Follow(*views_.latest(), map_, watches_);
+    if (views_.latest() && !unproven()) closings_.Follow(*views_.latest(), map_, watches_);
     if (has_news) RenewSoon();
     FenceLaggards();
     return Amend(stored);

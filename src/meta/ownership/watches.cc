@@ -75,7 +75,8 @@ void Watches::Take(const ledger::Page& page, Time asked, const wire::PoolMap& ma
   // The oldest member is the least likely to be still gathering its nodes.
   const auto fitness = [&](const wire::PoolMap::Member& member) {
     const Watch* watch = Find(member.id());
-    return std::pair(watch != nullptr && watch->renewal.acts() && watch->unchanged_for < kGap, !member.cut_off());
+    return std::pair(watch != nullptr && watch->renewal.acts() && watch->unchanged_for < kGap,
+                     !member.cut_off());
   };
   keeper_ = map.members().empty() ? 0 : std::ranges::max_element(map.members(), {}, fitness)->id();
 }

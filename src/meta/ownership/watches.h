@@ -12,8 +12,9 @@ namespace rangewell::meta {
 // Only time in which this server could itself reach the ledger counts against a member. Otherwise every
 // election in the ledger would end with the servers expelling each other.
 struct Watch {
-  std::string cell;             // Its renewal's value.
-  wire::MemberRenewal renewal = {};  // Empty if that is damaged. This server's own is as it would write it now.
+  std::string cell;  // Its renewal's value.
+  wire::MemberRenewal renewal =
+      {};  // Empty if that is damaged. This server's own is as it would write it now.
   Duration unchanged_for{};
   Duration watched_for{};
   Duration without_nodes_for{};

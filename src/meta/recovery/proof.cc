@@ -17,7 +17,9 @@ uint64_t EntryOf(const RolledNode* node) { return node->roll.mark().position().i
 
 // Stricter than a server's test, which has a ledger that nothing has yet cast doubt on.
 bool ShowTwoHistories(const Rolls& rolls, int shard) {
-  const auto mark_of = [&](const RolledNode* node) -> const wire::Mark& { return node->roll.shards(shard).mark(); };
+  const auto mark_of = [&](const RolledNode* node) -> const wire::Mark& {
+    return node->roll.shards(shard).mark();
+  };
   const LogState latest = LogState::Of(mark_of(std::ranges::max(rolls, {}, [&](const RolledNode* node) {
     return std::pair(mark_of(node).position().epoch(), mark_of(node).position().index());
   })));
@@ -82,7 +84,8 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
     for (const wire::Stock* stock : StocksOf(node.roll))
       proof.two_histories |= wire::Contradicts(stock->generation(), proof.generation);
     const bool of_it = node.roll.memory().generation().id() == proof.generation.id();
-    if (of_it && proof.shards > 0 && std::cmp_equal(node.roll.shards_size(), proof.shards)) rolls.push_back(&node);
+    if (of_it && proof.shards > 0 && std::cmp_equal(node.roll.shards_size(), proof.shards))
+      rolls.push_back(&node);
     proof.two_histories |= !of_it && node.roll.leased();
   }
   if (rolls.empty() || latest_known > proof.generation.number()) return proof;

@@ -1,10 +1,10 @@
 // Which nodes' replicas are proved to have missed no change, when no log can say.
 //
-// A node whose shards are current has missed none while its lease is running. Nor has it if it was last leased
-// under an entry at or above the floor, and the roll is *full*: every member of the latest mark's views has
-// answered, so no later entry has counted, and that mark has the true floor. But other nodes may have taken
-// over from those members while they were all cut off. Only a running lease, or else an operator, can say
-// that none did.
+// A node whose shards are current has missed none while its lease is running. Nor has it if it was last
+// leased under an entry at or above the floor, and the roll is *full*: every member of the latest mark's
+// views has answered, so no later entry has counted, and that mark has the true floor. But other nodes may
+// have taken over from those members while they were all cut off. Only a running lease, or else an operator,
+// can say that none did.
 #pragma once
 
 #include <optional>
@@ -22,7 +22,7 @@ struct Proof {
   size_t members_missing = 0;
   bool needs_operators_word = false;
   std::optional<wire::PoolMark> last_mark;  // If the roll is full.
-  std::set<uint64_t> proved;  // The names of those stocks.
+  std::set<uint64_t> proved;                // The names of those stocks.
 };
 
 // `latest_known` is the number of the latest generation that a map shows. With `operators_word`, no other

@@ -54,8 +54,9 @@ bool Closings::HasRunOut(const Superseded& old, const ViewLog& log, const wire::
     }
     const Watch* watch = watches.Find(server.id());
     others_done &= watch != nullptr && watch->renewal.has() >= old.next &&
-                   std::ranges::none_of(watch->renewal.leased(),
-                                        [&](RunHash run) { return std::ranges::binary_search(old.leavers, run); });
+                   std::ranges::none_of(watch->renewal.leased(), [&](RunHash run) {
+                     return std::ranges::binary_search(old.leavers, run);
+                   });
   }
   if (unheard.empty()) return others_done;
   if (std::exchange(closing.unheard, unheard.size()) != unheard.size()) {
@@ -94,10 +95,11 @@ bool Closings::VotersHaveMovedOn(const Superseded& old, const ViewLog& log) cons
   const auto votes_no_more = [&](RunHash voter) {
     const ViewLog::Run* run = log.Find(voter);
     const NodeInfo* node = roster_.FindRun(voter);
-    return run == nullptr || run->ended() ||
+    return run == nullptr || run->ended() || run->forgotten ||
            (node != nullptr && node->heartbeat.mark().index() >= old.next && log.Has(node->heartbeat.mark()));
   };
-  return std::cmp_greater_equal(std::ranges::count_if(old.view.voters, votes_no_more), old.view.VotersToClose());
+  return std::cmp_greater_equal(std::ranges::count_if(old.view.voters, votes_no_more),
+                                old.view.VotersToClose());
 }
 
 }  // namespace rangewell::meta

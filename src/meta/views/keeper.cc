@@ -12,7 +12,8 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
-// A node's restart takes two entries and should be quick, but nodes that start by the thousand must share them.
+// A node's restart takes two entries and should be quick, but nodes that start by the thousand must share
+// them.
 constexpr Duration kPausePerEntry = 500ms;
 constexpr int kEntriesWithoutPause = 16;
 constexpr uint64_t kEntriesPerSnapshot = 256;
@@ -20,13 +21,15 @@ constexpr Duration kSucceededRunsKeptFor = 10min;
 
 }  // namespace
 
+// Any server carries out an operator's order itself.
 bool Keeper::IsKeeper() const {
   const Watch* own = membership_.watches().Find(membership_.id());
-  return membership_.confirmed() && membership_.watches().keeper() == membership_.id() && own != nullptr &&
-         own->renewal.acts();
+  return membership_.confirmed() && own != nullptr && own->renewal.acts() &&
+         (membership_.watches().keeper() == membership_.id() || !forget_.empty());
 }
 
 void Keeper::Advance() {
+  if (loop_.Now() >= forget_until_) forget_.clear();
   if (writing_ || !IsKeeper()) return;
   const ViewReader& views = membership_.views();
   if (!views.latest()) return Migrate();
@@ -38,7 +41,7 @@ void Keeper::Advance() {
 
   const Time now = loop_.Now();
   if (views.current_at() < written_at_ || now < paced_until_ - kEntriesWithoutPause * kPausePerEntry) return;
-  wire::ViewDelta delta = ProposeEntry(membership_, roster_, now < forget_until_ ? forget_ : "");
+  wire::ViewDelta delta = ProposeEntry(membership_, roster_, forget_);
   if (delta.ByteSizeLong() > 0) Write(std::move(delta));
 }
 
@@ -46,13 +49,15 @@ void Keeper::Write(wire::ViewDelta delta) {
   const ViewReader& views = membership_.views();
   const ViewLog& log = *views.latest();
   const uint64_t number = log.number() + 1;
-  if (std::exchange(last_tried_, number) >= number || term_ != log.position().term()) term_ = loop_.Random() | 1;
+  if (std::exchange(last_tried_, number) >= number || term_ != log.position().term())
+    term_ = loop_.Random() | 1;
   delta.mutable_position()->set_term(term_);
   delta.mutable_position()->set_index(number);
   delta.set_follows(log.position().term());
   const std::optional<ViewLog> next = log.After(delta);
   // Every server would halt at it.
-  if (!next) return spdlog::error("an entry of the view log does not fit, and is left out: please report this");
+  if (!next)
+    return spdlog::error("an entry of the view log does not fit, and is left out: please report this");
 
   const bool has_snapshot = snapshot_.snapshot().index() > views.head().snapshot().index() &&
                             snapshot_.generation() == log.generation().id() && log.Has(snapshot_.snapshot());
@@ -124,8 +129,8 @@ void Keeper::Describe(wire::MemberRenewal& renewal) const {
     const ViewLog::Run* run = log->Find(node.name_hash);
     if (run == nullptr || !run->absent()) continue;
     const NodeInfo* successor = roster_.SuccessorOf(node);
-    const bool disks_are_back = run->ended() && successor != nullptr && !successor->heartbeat.awaits_drive() &&
-                                has_synced_(successor->id);
+    const bool disks_are_back = run->ended() && successor != nullptr &&
+                                !successor->heartbeat.awaits_drive() && has_synced_(successor->id);
     const bool overdue = node.succeeded() && (crowded || now >= node.succeeded_at + kSucceededRunsKeptFor) &&
                          now >= roster_.UnheardForALeaseAt(node);
     if (disks_are_back || overdue) renewal.add_done_with(node.name_hash);
@@ -134,7 +139,7 @@ void Keeper::Describe(wire::MemberRenewal& renewal) const {
 
 void Keeper::Forget(const std::string& address) {
   forget_ = address;
-  forget_until_ = loop_.Now() + kCallTimeout;
+  forget_until_ = loop_.Now() + 2 * kRenewalInterval;
   membership_.RenewSoon();
 }
 

@@ -15,9 +15,13 @@ class Keeper {
   // `has_synced` says whether every shard that this server owns has synced that node.
   Keeper(io::Loop& loop, ledger::Ledger& ledger, Membership& membership, Roster& roster,
          std::function<bool(NodeId)> has_synced)
-      : loop_(loop), ledger_(ledger), membership_(membership), roster_(roster), has_synced_(std::move(has_synced)) {}
+      : loop_(loop),
+        ledger_(ledger),
+        membership_(membership),
+        roster_(roster),
+        has_synced_(std::move(has_synced)) {}
 
-  void Advance();  // After each poll of the ledger.
+  void Advance();                                     // After each poll of the ledger.
   void Describe(wire::MemberRenewal& renewal) const;  // Its `done_with`, whether or not it is the keeper.
   // An operator has declared whatever ran at that address dead. It is said again until the log shows that.
   void Forget(const std::string& address);

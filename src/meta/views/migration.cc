@@ -18,8 +18,10 @@ Migration::Migration(io::Loop& loop, ledger::Ledger& ledger, const wire::PoolMap
 // What is damaged is passed over, since its shard's owner halts the pool.
 void Migration::Take(const ledger::Cell& cell) {
   if (cell.key.starts_with(keys::kLists)) {
-    if (wire::NodeNames names; ParseChecked(cell, names)) lists_[keys::LastNumberOf(cell.key)] = std::move(names);
-  } else if (wire::LogHead head; ParseChecked(cell, head) && head.pool_id() == pool_id_ && IsOf(head, generation_)) {
+    if (wire::NodeNames names; ParseChecked(cell, names))
+      lists_[keys::LastNumberOf(cell.key)] = std::move(names);
+  } else if (wire::LogHead head;
+             ParseChecked(cell, head) && head.pool_id() == pool_id_ && IsOf(head, generation_)) {
     heads_.push_back(std::move(head));
   }
 }

@@ -2,7 +2,8 @@
 // head. Every server and node of that release has stopped.
 //
 // It has one view, without servers, of all those heads' members. Every other run that one of them names is
-// absent. The rosters may differ, so each owner also judges a node by its own: see meta/log/earlier_formats.h.
+// absent. The rosters may differ, so each owner also judges a node by its own: see
+// meta/log/earlier_formats.h.
 #pragma once
 
 #include <functional>
@@ -16,7 +17,8 @@ namespace rangewell::meta {
 class Migration {
  public:
   // `done` may destroy it.
-  Migration(io::Loop& loop, ledger::Ledger& ledger, const wire::PoolMap& map, std::function<void(ViewLog)> done);
+  Migration(io::Loop& loop, ledger::Ledger& ledger, const wire::PoolMap& map,
+            std::function<void(ViewLog)> done);
 
  private:
   void Take(const ledger::Cell& cell);

@@ -12,10 +12,13 @@ namespace {
 constexpr size_t kAbsentRunsKept = 1024;  // Or as many as there are members.
 constexpr int kMostNamesInAnEntry = 2048;
 
+bool IsAt(const std::string& address, const ViewLog::Run& run) {
+  return !run.forgotten && (address == wire::kAbsentNodes ? run.absent() : run.name.address() == address);
+}
+
 bool IsMeant(const std::string& address, RunHash hash, const ViewLog::Run& run, const Roster& roster) {
   const NodeInfo* node = roster.FindRun(hash);
-  if (node != nullptr && roster.HeardOfLate(*node)) return false;
-  return address == wire::kAbsentNodes ? run.absent() : run.name.address() == address;
+  return IsAt(address, run) && (node == nullptr || !roster.HeardOfLate(*node));
 }
 
 class Proposal {
@@ -39,13 +42,15 @@ class Proposal {
 
  private:
   void Forget(RunHash run) { forgotten_.insert(run); }
-  // Being off the roster counts towards closing a view, so a run that may yet vote in one stays.
+  // Being forgotten counts towards closing a view, so a run that may yet vote in one stays.
   bool MayLapse(RunHash hash, const ViewLog::Run& run) const {
-    return run.absent() && hash != kNameless &&
-           (run.ended() || std::ranges::none_of(log_.views(), [&](const View& view) { return view.HasVoter(hash); }));
+    return run.absent() && !run.forgotten && hash != kNameless &&
+           (run.ended() ||
+            std::ranges::none_of(log_.views(), [&](const View& view) { return view.HasVoter(hash); }));
   }
   std::set<RunHash> KeptOut() const;
   bool AddName(RunHash run);
+  bool ForgottenMayGo() const;
 
   const wire::PoolMap& map_;
   const ViewLog& log_;
@@ -76,7 +81,8 @@ void Proposal::Release() {
 void Proposal::ForgetSucceeded() {
   std::set<uint64_t> owners;
   std::map<RunHash, size_t> votes;
-  if (std::ranges::all_of(renewals_, [](const auto* renewal) { return renewal->done_with().empty(); })) return;
+  if (std::ranges::all_of(renewals_, [](const auto* renewal) { return renewal->done_with().empty(); }))
+    return;
   for (const wire::PoolMap::Shard& shard : map_.shards()) owners.insert(shard.owner());
   for (const uint64_t owner : owners) {
     const Watch* watch = watches_.Find(owner);
@@ -90,7 +96,7 @@ void Proposal::ForgetSucceeded() {
 }
 
 void Proposal::ForgetCrowded() {
-  if (CountAbsent(log_) <= MostAbsent(log_) + forgotten_.size()) return;
+  if (CountAbsent(log_) <= MostAbsent(log_)) return;
   std::vector<std::pair<uint64_t, RunHash>> absent;
   for (const auto& [hash, run] : log_.roster()) {
     if (MayLapse(hash, run)) absent.emplace_back(run.absent_since, hash);
@@ -133,12 +139,15 @@ std::set<RunHash> Proposal::KeptOut() const {
       if (resignation.farewell() != wire::RESTARTS) out.insert(resignation.run());
     }
   }
-  const auto is_retired = [&](const View& view) { return std::ranges::count(delta_.retired(), view.number) > 0; };
+  const auto is_retired = [&](const View& view) {
+    return std::ranges::count(delta_.retired(), view.number) > 0;
+  };
   for (const View& retired : log_.views() | std::views::filter(is_retired)) {
     RunHashes leavers;
     std::ranges::set_difference(retired.members, log_.latest().members, std::back_inserter(leavers));
     for (const RunHash run : leavers) {
-      if (std::ranges::none_of(log_.views(), [&](const View& view) { return !is_retired(view) && view.HasMember(run); }))
+      if (std::ranges::none_of(log_.views(),
+                               [&](const View& view) { return !is_retired(view) && view.HasMember(run); }))
         out.insert(run);
     }
   }
@@ -188,7 +197,8 @@ void Proposal::ProposeView() {
   }
   if (joining.empty() && leaving.empty() && last.members.size() == last.voters.size() &&
       next.outage_limit == last.outage_limit &&
-      std::ranges::equal(next.servers, last.servers, {}, &wire::StoredView::Server::id, &wire::StoredView::Server::id))
+      std::ranges::equal(next.servers, last.servers, {}, &wire::StoredView::Server::id,
+                         &wire::StoredView::Server::id))
     return;
   RunHashes staying;
   std::ranges::set_difference(last.members, leaving, std::back_inserter(staying));
@@ -197,11 +207,27 @@ void Proposal::ProposeView() {
   *delta_.mutable_proposed() = Stored(next, last.voters);
 }
 
+// The floor rises for their sake alone only if that costs no other node its proof, or they crowd the roster.
+bool Proposal::ForgottenMayGo() const {
+  if (log_.floor() >= log_.last_absence()) return false;
+  bool any = false;
+  bool sleepers = log_.views().size() > 1;
+  for (const auto& [hash, run] : log_.roster()) {
+    const bool forgotten =
+        run.forgotten || (forgotten_.contains(hash) && !run.ended() && !released_.contains(hash));
+    any |= forgotten;
+    sleepers |= !forgotten && !run.ended() && run.absent() && run.absent_since > log_.floor();
+  }
+  return any && (!sleepers || CountAbsent(log_) > MostAbsent(log_));
+}
+
 wire::ViewDelta Proposal::Finish() {
   for (const auto& [run, resignation] : released_) *delta_.add_released() = resignation;
   delta_.mutable_forgotten()->Assign(forgotten_.begin(), forgotten_.end());
-  const bool may_rise = log_.floor() < log_.last_absence() || !delta_.retired().empty() || !released_.empty();
-  delta_.set_raises_floor(may_rise && std::ranges::any_of(renewals_, &wire::MemberRenewal::wants_floor));
+  const bool may_rise = log_.floor() < log_.last_absence() || !delta_.retired().empty() ||
+                        !released_.empty() || !forgotten_.empty();
+  delta_.set_raises_floor(ForgottenMayGo() ||
+                          (may_rise && std::ranges::any_of(renewals_, &wire::MemberRenewal::wants_floor)));
   return std::move(delta_);
 }
 
@@ -218,8 +244,7 @@ wire::ViewDelta ProposeEntry(const Membership& membership, const Roster& roster,
 }
 
 bool Names(const ViewLog& log, const std::string& address) {
-  if (address == wire::kAbsentNodes) return CountAbsent(log) > 0;
-  return std::ranges::any_of(log.roster(), [&](const auto& run) { return run.second.name.address() == address; }) ||
+  return std::ranges::any_of(log.roster(), [&](const auto& run) { return IsAt(address, run.second); }) ||
          std::ranges::any_of(log.views(), [&](const View& view) {
            return std::ranges::count(view.servers, address, &wire::StoredView::Server::address) > 0;
          });
@@ -229,8 +254,11 @@ bool Awaits(const ViewLog& log, const Roster& roster, const std::string& address
   const auto is_awaited = [&](const wire::StoredView::Server& server) {
     return server.address() == address && !server.shut_out();
   };
-  return std::ranges::any_of(log.roster(), [&](const auto& run) { return IsMeant(address, run.first, run.second, roster); }) ||
-         std::ranges::any_of(log.views(), [&](const View& view) { return std::ranges::any_of(view.servers, is_awaited); });
+  return std::ranges::any_of(
+             log.roster(),
+             [&](const auto& run) { return IsMeant(address, run.first, run.second, roster); }) ||
+         std::ranges::any_of(log.views(),
+                             [&](const View& view) { return std::ranges::any_of(view.servers, is_awaited); });
 }
 
 size_t MostAbsent(const ViewLog& log) { return std::max(kAbsentRunsKept, log.latest().voters.size()); }

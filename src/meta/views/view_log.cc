@@ -70,8 +70,10 @@ std::optional<ViewLog> ViewLog::Of(const wire::Generation& generation, const wir
   log.floor_ = snapshot.floor();
   for (const wire::ViewSnapshot::Run& run : snapshot.runs()) {
     log.roster_[run.has_name() ? HashOf(run.name()) : kNameless] = {
-        run.name(),        run.stay(), run.absent_since(), run.on_roster_since(),
-        run.as_nameless(), run.has_farewell() ? std::optional(run.farewell()) : std::nullopt};
+        run.name(),         run.stay(),
+        run.absent_since(), run.on_roster_since(),
+        run.as_nameless(),  run.has_farewell() ? std::optional(run.farewell()) : std::nullopt,
+        run.forgotten()};
   }
   for (const wire::StoredView& stored : snapshot.views()) {
     log.views_.push_back(Parsed(stored, log.views_.empty() ? RunHashes() : log.latest().voters));
@@ -94,6 +96,7 @@ wire::ViewSnapshot ViewLog::Snapshot() const {
     stored.set_absent_since(run.absent_since);
     stored.set_on_roster_since(run.on_roster_since);
     stored.set_as_nameless(run.as_nameless);
+    stored.set_forgotten(run.forgotten);
     if (run.farewell) stored.set_farewell(*run.farewell);
   }
   for (size_t i = 0; i < views_.size(); ++i)
@@ -112,8 +115,14 @@ std::optional<ViewLog> ViewLog::After(const wire::ViewDelta& delta) const {
   }
   if (!log.NoteProgress(delta) || !log.Retire(delta) || !log.Strike(delta) || !log.Propose(delta))
     return std::nullopt;
+  for (const auto& [hash, run] : log.roster_) {
+    if (delta.raises_floor()) log.floor_ = std::max(log.floor_, run.absent_since);
+  }
+  std::erase_if(log.roster_, [&](const auto& each) {
+    const Run& run = each.second;
+    return run.forgotten && (run.ended() || run.absent_since <= log.floor_);
+  });
   log.Finish();
-  if (delta.raises_floor()) log.mark_.set_floor(log.floor_ = std::max(log.floor_, log.last_absence_));
   return log;
 }
 
@@ -139,8 +148,8 @@ bool ViewLog::Retire(const wire::ViewDelta& delta) {
     for (const RunHash run : leavers) MakeAbsent(roster_.at(run));
   }
   // Nothing waits for replicas that no order could let in.
-  if (HasNameless() && !IsMember(kNameless) &&
-      roster_.at(kNameless).absent_since == number() && !wire::Inherits(generation_))
+  if (HasNameless() && !IsMember(kNameless) && roster_.at(kNameless).absent_since == number() &&
+      !wire::Inherits(generation_))
     roster_.erase(kNameless);
   return true;
 }
@@ -159,12 +168,11 @@ bool ViewLog::Strike(const wire::ViewDelta& delta) {
     struck.push_back(run->first);
   }
   for (const RunHash hash : delta.forgotten()) {
-    auto run = roster_.extract(hash);
-    if (!run) return false;
-    MakeAbsent(run.mapped());
-    // Changes leave no tombstones for it now. Should it return to a pool whose ledger is lost, only the floor
-    // in the others' marks shows that it may have missed some.
-    if (!run.mapped().ended()) floor_ = std::max(floor_, run.mapped().absent_since);
+    const auto run = roster_.find(hash);
+    if (run == roster_.end()) return false;
+    MakeAbsent(run->second);
+    run->second.forgotten = true;
+    if (!run->second.ended()) run->second.farewell.reset();
   }
   if (struck.empty()) return true;
   std::ranges::sort(struck);
@@ -175,7 +183,8 @@ bool ViewLog::Strike(const wire::ViewDelta& delta) {
 bool ViewLog::Propose(const wire::ViewDelta& delta) {
   if (!delta.has_proposed()) return true;
   for (const wire::NodeName& name : delta.names())
-    roster_.try_emplace(HashOf(name), Run{.name = name, .on_roster_since = number(), .as_nameless = HasNameless()});
+    roster_.try_emplace(HashOf(name),
+                        Run{.name = name, .on_roster_since = number(), .as_nameless = HasNameless()});
   views_.push_back(Parsed(delta.proposed(), latest().voters));
   for (const RunHash hash : latest().members) {
     const auto run = roster_.find(hash);
@@ -183,6 +192,7 @@ bool ViewLog::Propose(const wire::ViewDelta& delta) {
     if (run == roster_.end() || run->second.absent_since == number()) return false;
     if (run->second.absent()) run->second.stay = number();
     run->second.farewell.reset();
+    run->second.forgotten = false;
   }
   return latest().number == number();
 }

@@ -20,7 +20,7 @@
 
 namespace rangewell::meta {
 
-using RunHash = uint64_t;  // As NodeInfo::name_hash.
+using RunHash = uint64_t;                // As NodeInfo::name_hash.
 using RunHashes = std::vector<RunHash>;  // In order.
 // Stands for the nodes of earlier generations, which no log names.
 inline constexpr RunHash kNameless = 0;
@@ -29,9 +29,9 @@ RunHash HashOf(const std::string& address, uint64_t incarnation);
 inline RunHash HashOf(const wire::NodeName& name) { return HashOf(name.address(), name.incarnation()); }
 
 struct View {
-  uint64_t number = 0;  // Of the entry that made it.
-  RunHashes voters = {};     // Its members at first. Its quorums go by these.
-  RunHashes members = {};    // Without those that have since been released or forgotten.
+  uint64_t number = 0;     // Of the entry that made it.
+  RunHashes voters = {};   // Its members at first. Its quorums go by these.
+  RunHashes members = {};  // Without those that have since been released or forgotten.
   std::vector<wire::StoredView::Server> servers = {};
   Duration outage_limit{};
   Duration waited{};  // For how long it has been superseded, at least.
@@ -60,6 +60,10 @@ class ViewLog {
     bool as_nameless = false;  // As in a wire::Grant.
     // It is absent since it gave up its stay, and so may have been silent for less than a lease.
     std::optional<wire::Farewell> farewell = {};
+    // It leaves the roster once the floor has passed it. Should it return to a pool whose ledger is lost,
+    // only that shows that it may have missed changes. Raising the floor at once could cost a sleeper its
+    // proof.
+    bool forgotten = false;
 
     bool absent() const { return stay == 0; }
     bool ended() const { return farewell.value_or(wire::RESTARTS) != wire::RESTARTS; }  // With its memory.

@@ -38,7 +38,8 @@ void ViewReader::ReadSnapshot(uint32_t part, std::string bytes) {
   const wire::Position& at = found_.head.snapshot();
   if (part == found_.head.snapshot_parts()) {
     wire::ViewSnapshot snapshot;
-    const ViewLogPtr log = snapshot.ParseFromString(bytes) ? Shared(ViewLog::Of(generation_, snapshot)) : nullptr;
+    const ViewLogPtr log =
+        snapshot.ParseFromString(bytes) ? Shared(ViewLog::Of(generation_, snapshot)) : nullptr;
     if (!log) return Suspect(kDamaged);
     if (found_.log && !log->Has(found_.log->position())) return End(Found{.finding = kLostEntries});
     found_.log = log;

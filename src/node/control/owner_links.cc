@@ -370,7 +370,8 @@ wire::Message OwnerLinks::Roll() const {
   wire::NodeRoll& roll = *message.mutable_node_roll();
   if (has_pool()) *roll.mutable_memory() = MemoryStock(Save());
   shards_.AddTo(roll, loop_.Now());
-  for (const std::string& server : roll.leased() ? links_.Named() : std::set<std::string>()) roll.add_servers(server);
+  for (const std::string& server : roll.leased() ? links_.Named() : std::set<std::string>())
+    roll.add_servers(server);
   if (disk_labels_) disk_labels_->ListApart(*roll.mutable_drives());
   *roll.mutable_quotas() = quotas_;
   return message;

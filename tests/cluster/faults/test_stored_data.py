@@ -47,7 +47,7 @@ def assert_whole(cluster: LocalPool, keys: list[str]) -> None:
             assert read == (f"{key};".encode() * 8192)[:8192]
 
 
-@pytest.mark.parametrize("name", ["217af9ec", "af5ea743"])
+@pytest.mark.parametrize("name", ["217af9ec", "af5ea743", "63604b1b"])
 def test_the_disk_is_served_but_for_what_the_ledgers_logs_removed(
     start_pool: StartPool,
     disks: Path,  # noqa: F811
@@ -58,7 +58,7 @@ def test_the_disk_is_served_but_for_what_the_ledgers_logs_removed(
     assert_whole(cluster, [key for key in ON_DISK if key != "k1"])
     with cluster.connect() as pool:
         assert eventually(lambda: pool.stat_many(["k1"], timeout=PATIENCE), despite=TRANSIENT) == [None]
-        assert pool.quota("tenant", timeout=PATIENCE) == (1 << 20 if name == "af5ea743" else None)
+        assert pool.quota("tenant", timeout=PATIENCE) == (None if name == "217af9ec" else 1 << 20)
 
 
 def test_a_disk_that_was_held_is_served_only_when_the_operator_says(

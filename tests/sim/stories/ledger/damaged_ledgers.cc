@@ -25,7 +25,11 @@ class DamagedLedger : public LostLedger {
     sim->ledger().Replace(std::move(contents));
   }
 
-  void RuinLogs() { Ruin(GetParam() > 4 ? meta::keys::kLists : meta::keys::kHeads); }
+  void RuinLogs() {
+    Ruin(GetParam() > 6   ? meta::keys::kViewHead
+         : GetParam() > 4 ? meta::keys::kViewDeltas
+                          : meta::keys::kHeads);
+  }
 
   // Node 1 sleeps through the remove of a key that client 1 has read from it, and wakes after `damage`.
   void ExpectRemoveToOutlast(const std::function<void()>& damage) {

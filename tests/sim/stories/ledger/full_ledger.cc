@@ -101,15 +101,16 @@ TEST_P(Story, TheLogsOfShardsThatAnEarlierPoolHadAreSwept) {
 TEST_P(Story, ListsOfNodesAreSweptOnceNoLogRefersToThem) {
   Begin();
   Put("k", /*replicas=*/4);
-  for (int i = 0; i < 10; ++i, sim->RunFor(1s)) {
-    sim->Stop(sim->nodes()[3]);  // A run that crashed would stay in the logs for ten minutes.
-    Until([&] { return !sim->nodes()[3].running(); });
-    sim->Start(sim->nodes()[3]);
+  LedgerService::Contents contents = sim->ledger().contents();
+  for (uint64_t id = 1; id <= 6; ++id) {
+    for (const uint64_t maker : {sim->Map().members(0).id(), sim->Map().members(1).id()})
+      contents.cells[meta::keys::List(maker, id ^ maker)] = "unused";
   }
+  sim->ledger().Replace(std::move(contents));
   Restart(sim->metas()[GetParam() % 2]);
   ASSERT_GT(CellsUnder(*sim, meta::keys::kLists), 10);
   sim->RunFor(80s);
-  EXPECT_LE(CellsUnder(*sim, meta::keys::kLists), 4);
+  EXPECT_EQ(CellsUnder(*sim, meta::keys::kLists), 0);
   RestartMetas();
   EXPECT_CODE(Read("k", 1, 10s), kOk);
   EXPECT_FALSE(sim->on_call().IsNeeded());

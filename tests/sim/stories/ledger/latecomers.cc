@@ -3,7 +3,7 @@
 
 namespace rangewell::sim {
 
-// Even seeds have a takeover, after which only an operator can tell the node from one of another history.
+// Even seeds have a takeover, which costs the node no proof.
 TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndAWipe) {
   Begin({.shards = 1});
   Program& sleeper = PutOnAbsentNode("k");
@@ -15,7 +15,6 @@ TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndAWipe
   ASSERT_TRUE(Put("other").yes);
 
   sim->Resume(sleeper);
-  if (GetParam() % 2 == 0) RecoverAndKeep();
   sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
   EXPECT_FALSE(sim->on_call().IsNeeded());
@@ -36,7 +35,6 @@ TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndARest
   ASSERT_TRUE(Put("other").yes);
 
   sim->Resume(sleeper);
-  if (GetParam() % 2 == 0) RecoverAndKeep();
   sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
   EXPECT_FALSE(sim->on_call().IsNeeded());

@@ -115,9 +115,11 @@ TEST_P(SharedLog, ANewOwnerLogsEveryChangeUntilItHasReadTheReceipts) {
   ForgetAllButTheReceipts();
   const Version version = Latest("k").version;
   RestartMetas();
-  sim->ledger().loses_read = [&] { return Total(&meta::Stats::cold_takeovers) > 0; };
+  sim->ledger().ignores = [](const ledger::Scan& scan) {
+    return scan.begin.starts_with(meta::keys::kTombstones);
+  };
   EXPECT_CODE(Remove("k"), kOk);
-  sim->ledger().loses_read = nullptr;
+  sim->ledger().ignores = nullptr;
   EXPECT_FALSE(ReturnsWith(version));
 }
 

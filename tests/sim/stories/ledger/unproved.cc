@@ -411,7 +411,7 @@ TEST_P(Unproved, AForkIsNoticedAfterManyTakeovers) {
   PutOnASleeper();
   LoseAllButTheSleeper(backup);
   ASSERT_TRUE(Remove("k").ok());
-  TakeOver(30);
+  TakeOver(GetParam() == 3 ? 280 : 30);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({}), Recover(), sim->RunFor(20s);
   sim->Resume(*sleeper);
   ExpectHeld(version);
@@ -443,7 +443,7 @@ TEST_P(Unproved, APoolThatFindsItsHistoryForkedStopsServing) {
 TEST_P(Unproved, WithASoundLedgerNoNumberOfTakeoversKeepsAnythingOut) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
-  TakeOver(GetParam() > 2 ? 280 : 30);
+  TakeOver(GetParam() == 4 ? 1040 : GetParam() > 2 ? 280 : 30);
   sim->Resume(*sleeper);
   Until([&] { return Served(version); });
   EXPECT_FALSE(sim->on_call().IsNeeded());
@@ -459,7 +459,7 @@ TEST_P(Unproved, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
   PutOnASleeper();
   LoseAllButTheSleeper(backup);
   ASSERT_TRUE(Remove("k").ok());
-  TakeOver(280);
+  TakeOver(1040);
   sim->Resume(*sleeper);
   EXPECT_TRUE(sim->RunUntil([&] { return Served(version); }));
   sim.reset();
