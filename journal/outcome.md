@@ -105,7 +105,7 @@ The last column has what is left, with its own verdict and the test that shows i
 
 | | Bug | Verdict | What is left |
 | --- | --- | --- | --- |
-| 5.1 | Reads of a healthy holder fail [in a failover](bugs/reads-failed-through-a-failover.md) or [a restart](bugs/late-news-of-a-restart.md) | Fixed in part | `AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost`. Not reached: `ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread`, and with no test the failed or slow reads of `rack`, `chat` and `outage` |
+| 5.1 | Reads of a healthy holder fail [in a failover](bugs/reads-failed-through-a-failover.md) or [a restart](bugs/late-news-of-a-restart.md) | Fixed in part | `AReadStillDoesNotWaitIfTheNewsOfTheRestartIsLost`. Not reached: `ReadsGoOnIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread`, and with no test the failed or slow reads of `rack`, `chat` and `outage` |
 | 5.2 | [Calls end late](bugs/late-when-preempted.md) | Tried | `test_a_call_ends_in_time_in_a_process_that_gets_no_processor`. The other three in `tests/known/test_late_calls.py` had no new attempt |
 | 5.3 | [`put_many` with attributes ends late](bugs/put-many-with-attributes-ends-late.md) | Fixed in part | Its script shows harm again on the last machine: `test_a_put_many_with_gigabytes_of_attributes_ends_in_time` |
 | 5.4 | A put [gives up early](bugs/aborted-put-gives-up.md), or is [*busy* after the faults](bugs/puts-busy-after-a-cut.md) | Fixed in part | Impossible: `APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo`. Not reached: `StillGivesUpIfItsShardChangesHands` |

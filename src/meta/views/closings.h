@@ -15,7 +15,7 @@ namespace rangewell::meta {
 
 class Closings {
  public:
-  Closings(io::Loop& loop, const Roster& roster) : loop_(loop), roster_(roster) {}
+  Closings(io::Loop& loop, Roster& roster) : loop_(loop), roster_(roster) {}
 
   void Follow(const ViewLog& log, const wire::PoolMap& map, const Watches& watches);  // All are of one poll.
 
@@ -40,7 +40,7 @@ class Closings {
   bool VotersHaveMovedOn(const Superseded& old, const ViewLog& log) const;
 
   io::Loop& loop_;
-  const Roster& roster_;
+  Roster& roster_;
   uint64_t generation_ = 0;
   std::map<uint64_t, Closing> closings_;  // By the view's number.
   wire::ViewDelta news_;

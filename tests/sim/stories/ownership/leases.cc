@@ -201,10 +201,10 @@ TEST_P(Leases, AStandbyThatMissedAPutDoesNotTakeOverWarm) {
 TEST_P(Leases, ATombstoneCountsOnlyOnceNodesHaveItsMark) {
   BeginWithOneReplica();
   MakeAbsent(*holder);
-  Slow(Owner("k").id(), NodeOtherThan(*holder).id(), kForever);  // One of the three that are left.
   const Call& remove = sim->Remove(0, "k");
+  Until([&] { return Head("k").tombstones_size() > 0; });  // The owner has yet to hear that it has landed.
+  Slow(Owner("k").id(), NodeOtherThan(*holder).id(), kForever);  // One of the three that are left.
   sim->RunFor(1s);
-  EXPECT_GT(Head("k").tombstones_size(), 0);
   EXPECT_FALSE(remove.ended());
   Heal();
   EXPECT_CODE(sim->Await(remove), kOk);

@@ -5,17 +5,18 @@
 namespace rangewell::sim {
 namespace {
 
-void StallLoads(Simulation& sim, Duration span, const std::string& prefix = meta::keys::kLogs) {
-  sim.ledger().ignores = [&sim, prefix, until = sim.now() + span](const ledger::Scan& scan) {
-    return sim.now() < until && scan.begin.starts_with(prefix);
+// Gives for how long some load has been held up so far.
+std::shared_ptr<const Duration> StallLoads(Simulation& sim, Duration span,
+                                           const std::string& prefix = meta::keys::kLogs) {
+  const auto held_up = std::make_shared<Duration>();
+  sim.ledger().ignores = [&sim, prefix, held_up, first = kForever,
+                          until = sim.now() + span](const ledger::Scan& scan) mutable {
+    if (sim.now() >= until || !scan.begin.starts_with(prefix)) return false;
+    first = std::min(first, sim.now());
+    *held_up = sim.now() - first;
+    return true;
   };
-}
-
-// The leases that polls have granted. Without any, the stall has held nobody up.
-uint64_t Renewals(Simulation& sim) {
-  uint64_t renewals = 0;
-  for (Program& meta : sim.metas()) renewals += meta.running() ? meta.meta->lease_renewals() : 0;
-  return renewals;
+  return held_up;
 }
 
 }  // namespace
@@ -23,21 +24,21 @@ uint64_t Renewals(Simulation& sim) {
 TEST_P(Story, ReadsGoOnWhileANewOwnerLoadsForLongerThanALease) {
   Begin();
   Put("k");
-  StallLoads(*sim, 30s);
+  const auto held_up = StallLoads(*sim, 30s);
   GetParam() % 2 == 0 ? sim->Kill(Owner("k")) : sim->Leave(Owner("k"));
   for (int i = 0; i < 40; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_GT(Renewals(*sim), 0);
+  EXPECT_GT(*held_up, kLease);
 }
 
 TEST_P(Story, ALeaseFromAnOwnerThatIsStillLoadingHoldsBackARemove) {
   Begin();
   Put("k", /*replicas=*/1);
   Program& heir = Standby("k");
-  StallLoads(*sim, 30s);
+  const auto held_up = StallLoads(*sim, 30s);
   sim->Kill(Owner("k"));
   sim->RunFor(29s);
   EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_GT(Renewals(*sim), 0);
+  EXPECT_GT(*held_up, kLease);
   Cut(Client(1), heir);
   CutFromMetas(*Holders("k")[0]);
   EXPECT_TRUE(Remove("k").ok());
@@ -101,12 +102,12 @@ TEST_P(Story, ReadsGoOnWhenAServerReturnsBeforeItsHeirHasLoadedItsShards) {
   Begin();
   Put("k");
   Program& returner = Owner("k");
-  StallLoads(*sim, 30s);
+  const auto held_up = StallLoads(*sim, 30s);
   sim->Leave(returner);
   sim->RunFor(15s);
   sim->Start(returner);
   for (int i = 0; i < 30; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_GT(Renewals(*sim), 0);
+  EXPECT_GT(*held_up, kLease);
 }
 
 TEST_P(Story, AShardIsNotHandedToAnHeirThatHasNoMirrorOfIt) {

@@ -147,8 +147,7 @@ TEST_P(Story, AReaderGivesUpAConnectionToTheStandbyThatDiedWhileItWasIdle) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
-// A known issue: the read should succeed. The standby polls the new view, which two of its nodes never got.
-TEST_P(Story, ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread) {
+TEST_P(Story, ReadsGoOnIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread) {
   Begin({.shards = 1});
   Put("k");
   Program& owner = Owner("k");
@@ -158,7 +157,7 @@ TEST_P(Story, ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread) {
   sim->Kill(owner, /*lose_power=*/true);
   sim->ledger().Close();
   sim->RunFor(12s);
-  EXPECT_FALSE(Read("k", 1).ok());
+  EXPECT_CODE(Read("k", 1), kOk);
   sim->ledger().Reopen();
 }
 
