@@ -20,6 +20,7 @@ bool Checkpoints::MayHaveDisks(const NodeInfo& node) const {
 // now. It must not vouch for the nodes that were struck off meanwhile, since changes have left them nothing.
 bool Checkpoints::Admit(const NodeInfo& node) {
   if (!MayHaveDisks(node)) return false;
+  next_look_ = kLongAgo;
   if (!log_.draft().head.has_checkpoint())
     wire::SetStamp(log_.Amend().head.mutable_checkpoint(), std::max(At(ended_at_), places_.strangers_left()));
   return true;
@@ -50,9 +51,9 @@ std::optional<Stamp> Checkpoints::OldestLabel() const {
   return oldest;
 }
 
-void Checkpoints::Advance(bool at_once) {
+void Checkpoints::Advance() {
   const Time now = services_.loop.Now();
-  if (!log_.draft().head.has_checkpoint() || (now < next_look_ && !at_once)) return;
+  if (!log_.draft().head.has_checkpoint() || now < next_look_) return;
   next_look_ = now + kHeartbeatInterval;
   drives_.Update();
   // Nodes that nobody can name may have disks. Every change leaves them a tombstone, so no note is needed.

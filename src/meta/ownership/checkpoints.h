@@ -21,7 +21,7 @@ class Checkpoints {
       : services_(services), log_(log), attachments_(attachments), places_(places), receipts_(receipts) {}
 
   bool Admit(const NodeInfo& node);  // Before it is synced. Says whether it may have disks.
-  void Advance(bool at_once);        // Called only while the shard is open and its owner confirmed.
+  void Advance();                    // Called only while the shard is open and its owner confirmed.
   NamedDrives& drives() { return drives_; }
 
   void NoteDrop(std::string_view key);  // Its entry is leaving the index.

@@ -107,9 +107,9 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
 }
 
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
-  if (checkpoints_.Admit(node)) {
+  if (checkpoints_.Admit(node) || !(report.current() || report.empty())) {
     attachments_[node.id].awaits_log = true;
-    with_disks_.emplace_back(node.id, attachments_[node.id].serial);
+    admitted_.emplace_back(node.id, attachments_[node.id].serial);
   }
   if (report.empty()) return NoteKnown(node.id);
   if (!IsOnlyFromDisk(report)) return;
@@ -127,11 +127,12 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   if (was_silent || services_.roster.AnyRunAt(node.address(), was_listed)) NoteKnown(node.id);
 }
 
-// A node's drives must be named, and the log have a checkpoint, by the time that they have objects.
-void Tenure::LogDisks() {
-  checkpoints_.Advance(/*at_once=*/!with_disks_.empty());
-  if (with_disks_.empty()) return;
-  log_.WhenCounted([this, admitted = std::exchange(with_disks_, {})] {
+// A node's drives must be named, and the log have a checkpoint, by the time that they have objects. And it
+// must not drop a version for a put whose tombstone may never land. No further put passes it by once it has
+// reported.
+void Tenure::LetAdmittedList() {
+  if (admitted_.empty()) return;
+  log_.WhenCounted([this, admitted = std::exchange(admitted_, {})] {
     for (const auto& [node, serial] : admitted) {
       if (attachments_[node].serial != serial) continue;
       attachments_[node].awaits_log = false;
@@ -203,7 +204,8 @@ void Tenure::Advance() {
     Trim();
     if (const Places::Moves moves = places_.Advance(); moves.nameless || !moves.nodes.empty())
       on_moves_(moves);
-    LogDisks();
+    checkpoints_.Advance();
+    LetAdmittedList();
   }
   AdvanceSoon(!open() || log_.awaits_witnesses() ? kLookAgainAfter : kHeartbeatInterval);
 }

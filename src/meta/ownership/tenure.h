@@ -62,7 +62,7 @@ class Tenure {
   void TakeOver();
   void Admit(const NodeInfo& node, const wire::ShardReport& report);
   void NoteKnown(NodeId node);
-  void LogDisks();
+  void LetAdmittedList();
   void Trim();
   void GatherWitnesses();
 
@@ -82,7 +82,7 @@ class Tenure {
   std::map<NodeId, wire::ShardReport> reports_;
 
   Time more_witnesses_at_ = kNever;
-  std::vector<std::pair<NodeId, uint32_t>> with_disks_;  // Attachments, by their serials, for LogDisks.
+  std::vector<std::pair<NodeId, uint32_t>> admitted_;  // Attachments, by their serials, that await the log.
   Stamp last_stamp_;
   Time advance_at_ = kNever;
   std::unique_ptr<io::Timer> timer_;

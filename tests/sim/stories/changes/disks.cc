@@ -1,5 +1,6 @@
 // A node that starts from a disk keeps its objects, and no disk brings back one that was removed or replaced.
 #include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
 #include "node/store_disk.h"
 #include "stories/ledger/overflow.h"
 #include "stories/story.h"
@@ -198,6 +199,10 @@ class Disks : public Story {
     head.clear_drives();
     head.clear_generation();
     LedgerService::Contents contents = sim->ledger().contents();
+    wire::NodeNames members;
+    for (const meta::RunHash run : Views().latest().members) *members.add_nodes() = Views().Find(run)->name;
+    head.add_views()->set_members(1);
+    contents.cells[meta::keys::List(1, 1)] = *meta::CheckedCell(meta::keys::List(1, 1), members).value;
     contents.cells.at(HeadCell("k")) = *meta::CheckedCell(HeadCell("k"), head).value;
     sim->ledger().Replace(std::move(contents));
   }

@@ -15,7 +15,10 @@ class ExpiryStart : public Story {
   // The put needs a tombstone, for an earlier version on an absent node.
   Call& BeginPutThroughAStall(Duration ttl, Duration stall) {
     Begin();
+    Put("everywhere", /*replicas=*/4);
     PutOnAbsentNode("k");
+    Remove(
+        "everywhere");  // The first change to pass that node waits for the floor, before it is even prepared.
     sim->RunFor(10s);
     const Instant until = sim->now() + stall;
     sim->ledger().answer_delay = [this, until](Place) { return std::max<Duration>(until - sim->now(), 0s); };

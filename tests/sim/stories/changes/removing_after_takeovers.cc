@@ -1,5 +1,6 @@
 // A new owner removes an object without waiting for its predecessors' leases, once every node that may hold
 // it has reported. These stories hide a copy from it in each way that we know of.
+#include "meta/log/ledger_keys.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -203,8 +204,9 @@ TEST_P(Takeover, ANodeGetsNoCopyUntilALoggedViewNamesIt) {
   Put("k");
   sim->RunFor(30s);  // It leaves every view.
   sim->ledger().fate = [](const ledger::Transaction& transaction) {
-    return LedgerService::Fate{transaction.urgent ? LedgerService::Mishap::kNone
-                                                  : LedgerService::Mishap::kDropped};
+    const bool logs = !transaction.urgent ||
+                      std::ranges::count(transaction.writes, meta::keys::kViewHead, &ledger::Cell::key) > 0;
+    return LedgerService::Fate{logs ? LedgerService::Mishap::kDropped : LedgerService::Mishap::kNone};
   };
   Cut(late, Standby("k"));
   sim->Start(late);
