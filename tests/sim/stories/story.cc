@@ -107,10 +107,13 @@ void Story::MakeAbsentAndUnknown(Program& node) {
 }
 
 void Story::UntilAbsent(const Program& node) {
-  const auto is_its_run = [&](const auto& run) {
-    return run.second.absent() && run.second.name.incarnation() == node.node->traffic().incarnation;
+  const auto is_there = [&](const auto& run) {
+    return !run.second.absent() && run.second.name.address() == node.address;
   };
-  Until([&] { return Views().views().size() == 1 && std::ranges::any_of(Views().roster(), is_its_run); });
+  Until([&] {
+    return Views().views().size() == 1 && AbsentRuns() > 0 &&
+           std::ranges::none_of(Views().roster(), is_there);
+  });
   sim->RunFor(2s);  // It has then also been silent for a lease.
 }
 

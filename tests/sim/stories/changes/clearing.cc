@@ -151,13 +151,15 @@ TEST_P(Clearing, WaitsForAPutThatIsHalfCommitted) {
 TEST_P(Clearing, OneThatIsHeldUpSparesWhatIsPutAfterItsTimeout) {
   Begin({.shards = 1});
   Read("k", 1);
-  Slow(Client(1).id(), Owner("k").id(), 600ms);
+  // So either its first call is held up, or its second, which has the stamp.
+  const auto slow = sim->network().Add({Client(1).id(), Owner("k").id(), 600ms, /*steady=*/true});
   EXPECT_CODE(sim->Await(sim->Clear(1, GetParam() % 2 == 0 ? 100ms : 700ms)), kTimeout);
   EXPECT_TRUE(Put("k").yes);
   sim->RunFor(2s);
   RestartMetas();
   EXPECT_CODE(Read("k", 0, 10s), kOk);
   EXPECT_EQ(CountKeys(), 1);
+  sim->network().Remove(slow);
 }
 
 TEST_P(Clearing, AClientThatCannotReachAnOwnerGoesThroughAnother) {
