@@ -51,7 +51,7 @@ TEST_P(Story, LongCopiesFromTwoSlowDrivesDoNotStopEachOther) {
   for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
   const auto put_on_a_drive = [&](const std::string& key) {
     for (int tries = 0; tries < 40; ++tries, Remove(key)) {
-      EXPECT_CODE(sim->Await(sim->Put(0, key, 3500 * kKiB, 30s)), kOk);
+      EXPECT_CODE(sim->Await(sim->Put(tries % 2, key, 3500 * kKiB, 30s)), kOk);  // Each prefers its host.
       if (key == "a" || Holders(key) != Holders("a")) break;
     }
     sim->RunFor(5s);
