@@ -103,7 +103,7 @@ void World::Fault(int kind) {
       for (Server& each : servers) Step(each, [&] { Trim(each, Below(shards)); });
       return;
     case kForgetOne:
-      for (Server& each : servers) Step(each, [&] { Forget(each, nodes[seat].id); });
+      for (Server& each : servers) Step(each, [&] { Forget(each, Below(8) ? nodes[seat].id : kNameless); });
       return;
     default:
       SAY("the ledger is lost");

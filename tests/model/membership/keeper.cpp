@@ -41,8 +41,10 @@ bool World::Propose(Server& server, ViewLog& log) {
       view.epochs == last.epochs)
     return false;
   ForEach(view.members & ~log.members(), [&](int id) { log.stay[id] = log.number; });
-  if (!(log.roster() & Bit(kNameless)))
-    ForEach(view.members & ~log.roster(), [&](int id) { log.on_roster_since[id] = log.number; });
+  const Set strangers = view.members & ~log.roster();
+  ForEach(strangers, [&](int id) { log.on_roster_since[id] = log.number, log.absent_since[id] = 0; });
+  log.as_nameless = (log.as_nameless & ~strangers) | (log.roster() & Bit(kNameless) ? strangers : 0);
+  log.forgotten &= ~view.members;
   view.voters = view.members, log.absent &= ~view.members;
   log.views.push_back(std::move(view));
   return true;
@@ -116,21 +118,25 @@ bool World::HasRunOut(Server& server, const View& view, int next, Set leaving) {
          now >= closing.servers_out + kLease * On(kAwaitExpelledLeases);
 }
 
-// By an operator's order.
+// By an operator's order, which any server carries out. The floor rises at once only if that harms nobody.
 void World::Forget(Server& server, int id) {
-  if (form != kOneView || !IsKeeper(server)) return;
-  ViewLog log = *server.groups[0].latest;
-  if (!(log.absent & Bit(id)) || (log.roster() & Bit(kNameless))) return;
+  const Server::Group& group = server.groups[0];
+  if (form != kOneView || !Confirmed(server) || !MayAct(server) || !group.latest || group.writing) return;
+  ViewLog log = *group.latest;
+  if (!(log.absent & Bit(id))) return;
   SAY("an operator forgets node %d", id), ++tallies["forgets"];
-  ++log.number, log.absent &= ~Bit(id), ghost_forgotten |= Bit(id);
-  if (On(kForgetRaisesFloor)) log.floor = std::max(log.floor, log.absent_since[id]);
-  log.absent_since[id] = 0;
+  ++log.number, log.forgotten |= Bit(id), ghost_forgotten |= id == kNameless ? ~log.roster() : Bit(id);
+  if (!(log.absent & ~log.forgotten) && On(kForgetRaisesFloor)) log.floor = std::max(log.floor, log.absent_since[id]);
   WriteViews(server, std::move(log));
 }
 
 void World::WriteViews(Server& server, ViewLog log) {
   const int index = GroupOf(server);
   Server::Group& group = server.groups[index];
+  ForEach(log.forgotten, [&](int id) {
+    if (log.absent_since[id] <= log.floor || !On(kForgetRaisesFloor)) log.absent &= ~Bit(id);
+  });
+  log.forgotten &= log.absent;
   log.before = group.latest, log.serial = NewSerial(group.latest->serial);
   group.writing = true, group.written_at = now;
   const auto apply = [=, this, next = std::make_shared<const ViewLog>(std::move(log)), slot = server.slot,

@@ -59,7 +59,7 @@ void World::Pulse(Server& server, int seat, bool only_with_news) {
   if (MayAct(server)) out.marks[index] = group.settled;
   if (const int stay = StayOf(server, last.run)) {
     Grant grant{index, stay, last.clock + kLease, group.counted->number,
-                group.latest->on_roster_since[last.run]};
+                group.latest->CoveredSince(last.run, last.stay)};
     for (const auto& [shard, epoch] : group.latest->latest().epochs) {
       const auto tenure = server.tenures.find(shard);
       const auto& counted = group.counted->latest().epochs;

@@ -140,7 +140,7 @@ Set World::NotCurrent(const Server& server, const Tenure& tenure) const {
   Set nodes = 0;
   ForEach(log.members() & ~Bit(kNameless), [&](int id) {
     const bool synced = tenure.nodes.contains(id) && tenure.nodes.at(id).stay == log.stay[id];
-    const bool latecomer = !log.on_roster_since[id] && !log.absent_since[id];
+    const bool latecomer = (log.as_nameless & Bit(id)) && !log.absent_since[id];
     if (log.stay[id] > tenure.inherited && !(synced && On(kAwaitSynced)) && !(latecomer && On(kAwaitLatecomers)))
       nodes |= Bit(id);
   });

@@ -72,7 +72,7 @@ void World::TakeVote(Server& server, int, const Message& in) {
       // It counts from before the poll, since the view may have been closed straight after the first vote.
       grant.until =
           std::min(poll.clocks[seat] + kRenewal, On(kOutageLimit) ? poll.current_at + outage_limit : kNever);
-      grant.stay = log.stay[last.run], grant.on_roster_since = log.on_roster_since[last.run];
+      grant.stay = log.stay[last.run], grant.on_roster_since = log.CoveredSince(last.run, last.stay);
       int& until = server.groups[grant.group].leased_until[last.run];
       until = std::max(until, now + kRenewal);
       out.grants.push_back(grant);

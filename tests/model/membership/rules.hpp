@@ -14,7 +14,7 @@
   X(CloseByServers) X(StrangersDropAll) X(GuardedViews) \
   X(Polls) X(OlderVotesCount) X(LaterVotesDoNot) X(PollQuorum) X(PollIfNamed) X(OutageLimit) X(AskAllWhenShort) \
   X(AwaitMembers) X(OwnersUseCounted) X(Tombstones) X(WitnessTombstones) X(SyncByDraft) \
-  X(FloorBeforePassing) X(ForgetRaisesFloor) X(PassedByBase) \
+  X(FloorBeforePassing) X(ForgetRaisesFloor) X(NamelessOnlyIfNew) X(PassedByBase) \
   X(InheritStays) X(InheritCarriedStays) X(AwaitSynced) X(AwaitLatecomers) X(FloorForReturned) X(PassedForReturned) \
   X(NamelessView) X(ProofNeedsSync) X(EveryMember) X(AboveFloor) \
   X(InheritViews) X(InheritAbsent) X(VotesByShard) X(ViewsFollowMap) X(LaterOwnersOnly) X(LimitByShard)

@@ -8,6 +8,8 @@
 #include <memory>
 #include <vector>
 
+#include "rules.hpp"
+
 // No wait has a margin, so that none hides a mistake.
 constexpr int kConfirm = 3, kExpel = 4, kSilence = 4, kGatherFor = 4, kLease = 10, kRenewal = 6;
 constexpr int kRoundsInTick = 3;  // Of a server's renewals.
@@ -42,9 +44,16 @@ struct ViewLog {
   std::shared_ptr<const ViewLog> before;
   std::vector<View> views;  // Those that are not retired, oldest first.
   Set absent = 0;
+  Set forgotten = 0;    // They leave the roster when the floor passes them.
+  Set as_nameless = 0;  // They came onto the roster while the nameless were on it.
   std::array<int, kIds> stay{};  // The entry since which each member has been in some view.
   std::array<int, kIds> absent_since{}, on_roster_since{};  // Also entries' numbers.
   int floor = 0;  // No change has passed by a node that became absent after it.
+
+  // Changes have left tombstones for that node since this entry, given its last stay.
+  int CoveredSince(int id, int last_stay) const {
+    return (as_nameless & Bit(id)) && (!last_stay || !On(kNamelessOnlyIfNew)) ? 0 : on_roster_since[id];
+  }
 
   const View& latest() const {
     static const View kNone;

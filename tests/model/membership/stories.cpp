@@ -37,6 +37,12 @@ void World::ServerIsApart(int seat) {
 
 // An operator may forget the node, and a put may be on its way to it. Then the ledger may be lost.
 void World::NodeIsPassedBy(int seat) {
+  if (form == kOneView && Below(3) == 0) {  // The nameless are then on the roster, and the base may pass them.
+    ledger.halted = ghost_ledger_fault = true, Ticks(2), Recover(true), Ticks(25);
+    Cut(seat, 0);
+    for (int object = 0; object < 2 * shards; ++object, Ticks(2))
+      for (Server& server : servers) Step(server, [&] { Remove(server, object), Trim(server, object % shards); });
+  }
   Cut(seat, kNever);
   const Set before = objects_put;
   for (Server& server : servers) Step(server, [&] { Put(server, Below(shards)); });
