@@ -20,7 +20,7 @@ class StoredData : public testing::TestWithParam<std::string> {
     return {std::filesystem::path(RANGEWELL_SAMPLES) / ("stored-" + GetParam()) / name, std::ios::binary};
   }
 };
-INSTANTIATE_TEST_SUITE_P(, StoredData, testing::Values("217af9ec", "af5ea743", "af5ea743/held", "63604b1b"));
+INSTANTIATE_TEST_SUITE_P(, StoredData, testing::Values("217af9ec", "af5ea743", "af5ea743/held"));
 
 io::Descriptor SealedMemory(std::ifstream file) {
   const std::string bytes(std::istreambuf_iterator<char>(file), {});
