@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "meta/views/view_log.h"
 
 namespace rangewell::meta {
 namespace {
@@ -144,6 +145,9 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
       if (nodes_[id].incarnation() == run) return &nodes_[id];
     }
   }
+  // A node picks its own incarnation, and so could pass for another run, or for the nameless.
+  const uint64_t name_hash = HashOf(address, run);
+  if (name_hash == kNameless || by_name_hash_.contains(name_hash)) return nullptr;
   if (nodes_.size() - free_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes)
     return nullptr;
 
@@ -156,7 +160,7 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
   ++enrolments_;
   node.heartbeat.set_address(address);
   node.heartbeat.set_incarnation(run);
-  node.name_hash = StableHash(address) ^ run;
+  node.name_hash = name_hash;
   by_incarnation_[run] = by_name_hash_[node.name_hash] = node.id;
   AwardAddress(address);
   if (const NodeInfo* successor = SuccessorOf(node); successor != nullptr && successor->answering())

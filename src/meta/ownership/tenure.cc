@@ -242,9 +242,10 @@ void Tenure::TakeOver() {
   LogState log = found_ ? *found_ : LogState::FirstOf(services_.membership.map().generation());
   for (const auto& [node, report] : reports_) {
     if (log.Has(report.mark().position())) continue;
-    return services_.membership.HaltPool(
-        fmt::format("the log of shard {} lacks entries that the node {} has seen", shard(),
-                    services_.roster[node].address()));
+    const std::string lack = fmt::format("the log of shard {} lacks entries that the node {} has seen",
+                                         shard(), services_.roster[node].address());
+    const bool is_only_behind = LogState::Of(report.mark()).Has(log.position());
+    return services_.membership.HaltPool(is_only_behind ? lack : fmt::format("{}: {}", Halt::kForked, lack));
   }
   // Nodes that know better than the log get time to dial.
   if (!services_.grants.MayAct() || services_.grants.counted() == nullptr) return;

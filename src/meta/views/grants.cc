@@ -19,6 +19,7 @@ void Merge(const ViewLog::Run& run, Grants::Record& record) {
   record.absent_since = std::max(record.absent_since, run.absent_since);
   record.on_roster_since = run.on_roster_since;
   record.as_nameless = run.as_nameless;
+  record.may_have_lapsed = run.may_have_lapsed;
   record.resigned = run.stay == 0 && run.farewell.has_value();
 }
 
@@ -88,9 +89,12 @@ void Grants::ResolveDoubts() {
   if (membership_.map().shards().empty()) return;
   std::erase_if(doubts_, unfounded);
   if (doubts_.empty() || membership_.views().current_at() <= doubts_.front().raised) return;
-  const std::string node = std::exchange(doubts_, {}).front().node;
+  const Doubt doubt = std::exchange(doubts_, {}).front();
   hooks_.on_refuted();
-  membership_.HaltPool(fmt::format("the log of views lacks entries that the node {} has seen", node));
+  const std::string lack =
+      fmt::format("the log of views lacks entries that the node {} has seen", doubt.node);
+  const bool forked = latest_ && doubt.mark.index() <= latest_->number();
+  membership_.HaltPool(forked ? fmt::format("{}: {}", Halt::kForked, lack) : lack);
 }
 
 void Grants::Settle() {
@@ -242,6 +246,7 @@ void Grants::FillHeartbeat(NodeInfo& node, wire::MetaHeartbeat& heartbeat) {
   grant.set_stay(node.offered_stay);
   grant.set_on_roster_since(records_[node.id].on_roster_since);
   grant.set_as_nameless(records_[node.id].as_nameless);
+  grant.set_may_have_lapsed(records_[node.id].may_have_lapsed);
   grant.set_under(counted_->number());
   node.granted = node.heartbeat_at;
   node.leased_until = std::max(node.leased_until, node.heartbeat_at + kLeaseWait);

@@ -26,7 +26,8 @@ class Grants {
     uint64_t stay = 0;          // In the latest entry. 0 if that has it in no live view.
     uint64_t absent_since = 0;  // The later of the two entries'.
     uint64_t on_roster_since = 0;
-    bool as_nameless = false;  // As in a wire::Grant.
+    bool as_nameless = false;  // These two are as in a wire::Grant.
+    bool may_have_lapsed = false;
 
     bool operator==(const Record&) const = default;
   };

@@ -12,7 +12,7 @@ bool Polls::MayPoll() const {
   const ViewReader& views = membership_.views();
   const ViewLog* log = views.latest().get();
   return log != nullptr && log->generation().number() >= least_generation_ && !membership_.leaving() &&
-         log->latest().Names(membership_.id()) &&
+         !membership_.halt().forked() && log->latest().Names(membership_.id()) &&
          loop_.Now() < views.current_at() + log->latest().outage_limit;
 }
 

@@ -116,7 +116,10 @@ void Proposal::ForgetByOrder(const std::string& address) {
            });
   };
   for (const auto& [hash, run] : log_.roster()) {
-    if (IsMeant(address, hash, run, roster_) && (run.absent() || !may_have_lease(hash))) Forget(hash);
+    if (IsMeant(address, hash, run, roster_) && (run.absent() || !may_have_lease(hash))) {
+      Forget(hash);
+      delta_.add_given_up(hash);
+    }
   }
   for (const View& view : log_.views()) {
     for (const wire::StoredView::Server& server : view.servers) {

@@ -11,6 +11,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr size_t kTermsRemembered = 1024;
+constexpr size_t kGivenUpRemembered = 4096;  // Any other may stay out needlessly, which destroys nothing.
 
 RunHashes Without(const RunHashes& all, const auto& some) {
   RunHashes rest;
@@ -67,13 +68,15 @@ std::optional<ViewLog> ViewLog::Of(const wire::Generation& generation, const wir
   log.generation_ = generation;
   log.history_.assign(snapshot.history().begin(), snapshot.history().end());
   log.forgotten_up_to_ = snapshot.forgotten_up_to();
+  log.given_up_.assign(snapshot.given_up().begin(), snapshot.given_up().end());
+  log.any_lapsed_ = snapshot.any_lapsed();
   log.floor_ = snapshot.floor();
   for (const wire::ViewSnapshot::Run& run : snapshot.runs()) {
     log.roster_[run.has_name() ? HashOf(run.name()) : kNameless] = {
         run.name(),         run.stay(),
         run.absent_since(), run.on_roster_since(),
         run.as_nameless(),  run.has_farewell() ? std::optional(run.farewell()) : std::nullopt,
-        run.forgotten()};
+        run.forgotten(),    run.may_have_lapsed()};
   }
   for (const wire::StoredView& stored : snapshot.views()) {
     log.views_.push_back(Parsed(stored, log.views_.empty() ? RunHashes() : log.latest().voters));
@@ -88,6 +91,8 @@ wire::ViewSnapshot ViewLog::Snapshot() const {
   wire::ViewSnapshot snapshot;
   snapshot.mutable_history()->Assign(history_.begin(), history_.end());
   snapshot.set_forgotten_up_to(forgotten_up_to_);
+  snapshot.mutable_given_up()->Assign(given_up_.begin(), given_up_.end());
+  snapshot.set_any_lapsed(any_lapsed_);
   snapshot.set_floor(floor_);
   for (const auto& [hash, run] : roster_) {
     wire::ViewSnapshot::Run& stored = *snapshot.add_runs();
@@ -97,6 +102,7 @@ wire::ViewSnapshot ViewLog::Snapshot() const {
     stored.set_on_roster_since(run.on_roster_since);
     stored.set_as_nameless(run.as_nameless);
     stored.set_forgotten(run.forgotten);
+    stored.set_may_have_lapsed(run.may_have_lapsed);
     if (run.farewell) stored.set_farewell(*run.farewell);
   }
   for (size_t i = 0; i < views_.size(); ++i)
@@ -172,8 +178,12 @@ bool ViewLog::Strike(const wire::ViewDelta& delta) {
     if (run == roster_.end()) return false;
     MakeAbsent(run->second);
     run->second.forgotten = true;
-    if (!run->second.ended()) run->second.farewell.reset();
+    if (run->second.ended()) continue;
+    run->second.farewell.reset();
+    std::ranges::binary_search(delta.given_up(), hash) ? given_up_.push_back(hash) : void(any_lapsed_ = true);
   }
+  if (given_up_.size() > kGivenUpRemembered)
+    given_up_.erase(given_up_.begin(), given_up_.end() - kGivenUpRemembered);
   if (struck.empty()) return true;
   std::ranges::sort(struck);
   for (View& view : views_) view.members = Without(view.members, struck);
@@ -182,9 +192,13 @@ bool ViewLog::Strike(const wire::ViewDelta& delta) {
 
 bool ViewLog::Propose(const wire::ViewDelta& delta) {
   if (!delta.has_proposed()) return true;
-  for (const wire::NodeName& name : delta.names())
+  for (const wire::NodeName& name : delta.names()) {
     roster_.try_emplace(HashOf(name),
-                        Run{.name = name, .on_roster_since = number(), .as_nameless = HasNameless()});
+                        Run{.name = name,
+                            .on_roster_since = number(),
+                            .as_nameless = HasNameless(),
+                            .may_have_lapsed = std::erase(given_up_, HashOf(name)) == 0 && any_lapsed_});
+  }
   views_.push_back(Parsed(delta.proposed(), latest().voters));
   for (const RunHash hash : latest().members) {
     const auto run = roster_.find(hash);
@@ -192,7 +206,7 @@ bool ViewLog::Propose(const wire::ViewDelta& delta) {
     if (run == roster_.end() || run->second.absent_since == number()) return false;
     if (run->second.absent()) run->second.stay = number();
     run->second.farewell.reset();
-    run->second.forgotten = false;
+    if (std::exchange(run->second.forgotten, false)) std::erase(given_up_, hash);
   }
   return latest().number == number();
 }

@@ -64,6 +64,7 @@ class ViewLog {
     // only that shows that it may have missed changes. Raising the floor at once could cost a sleeper its
     // proof.
     bool forgotten = false;
+    bool may_have_lapsed = false;  // As in a wire::Grant.
 
     bool absent() const { return stay == 0; }
     bool ended() const { return farewell.value_or(wire::RESTARTS) != wire::RESTARTS; }  // With its memory.
@@ -108,8 +109,10 @@ class ViewLog {
   void Finish();
 
   wire::Generation generation_;
-  std::vector<wire::Position> history_;  // As in a ViewSnapshot, as is the next.
+  std::vector<wire::Position> history_;  // As in a ViewSnapshot, as are the next three.
   uint64_t forgotten_up_to_ = 0;
+  std::vector<RunHash> given_up_;
+  bool any_lapsed_ = false;
   uint64_t floor_ = 0;
   std::vector<View> views_;
   std::map<RunHash, Run> roster_;

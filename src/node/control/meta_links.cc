@@ -35,10 +35,15 @@ void MetaLinks::Stop(const wire::Message& farewell) {
     if (!link.channel) continue;
     link.channel->Send(farewell);
     link.channel->FlushLast();
+    if (link.answered) link.parting_ = std::move(link.channel);
     link.channel.reset();
     link.answered = false;
     hooks_.closed(link);
   }
+}
+
+bool MetaLinks::parting() const {
+  return std::ranges::any_of(links_, [](const auto& link) { return link.second.parting_ != nullptr; });
 }
 
 Link* MetaLinks::Find(uint64_t number) const {
@@ -95,6 +100,7 @@ void MetaLinks::Dial(Link& link) {
   link.channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, config_.credentials, link.address),
       [this, &link](wire::Message& message) {
+        if (link.parting_) return;
         link.answered = true;
         hooks_.on_message(link, message);
       },
@@ -104,6 +110,7 @@ void MetaLinks::Dial(Link& link) {
 }
 
 void MetaLinks::Closed(Link& link, const std::string& why) {
+  if (link.parting_) return link.parting_.reset();
   const Time now = loop_.Now();
   const bool news = std::exchange(link.last_fate_, why) != why;
   if (std::exchange(link.answered, false)) {

@@ -32,6 +32,9 @@ struct Link {
 
  private:
   friend class MetaLinks;
+  // It has carried the farewell, and stays open until the server closes it. A close from this end would reset
+  // it if anything were on its way, and the server might then see only a crash.
+  std::unique_ptr<wire::Channel> parting_;
   std::unique_ptr<io::Timer> redial_;
   std::vector<std::string> metas_;  // As it has listed them on this stream.
   Time last_named_;                 // When a meta server was last known to list this one.
@@ -53,6 +56,7 @@ class MetaLinks {
 
   void Start();
   void Stop(const wire::Message& farewell);
+  bool parting() const;  // Some server has yet to read that.
 
   auto all() { return std::views::values(links_); }  // In the order of their addresses.
   Link* Find(uint64_t number) const;

@@ -13,6 +13,8 @@
 namespace rangewell::node {
 namespace {
 
+constexpr Duration kAwaitPartingFor = 250ms;
+
 void CountUnreadDrives(Store& store, size_t missing, wire::NodeHeartbeat& heartbeat) {
   const auto logs = store.disk() != nullptr ? store.disk()->tier().logs() : std::vector<storage::DiskLog*>();
   const size_t unread = missing + std::ranges::count_if(logs, &storage::DiskLog::recovering);
@@ -117,9 +119,8 @@ void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
 }
 
 void OwnerLinks::AwaitParting(Time until, const io::Callback& done) {
-  const auto is_parting = [](const Link& link) { return link.parting != nullptr; };
-  if (loop_.Now() >= until || std::ranges::none_of(std::views::values(links_), is_parting)) return done();
-  parting_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
+  if (loop_.Now() >= until || !links_.parting()) return done();
+  heartbeat_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
 }
 
 void OwnerLinks::SetLeases() { store_.leases().Set(shards_.lease().ends(), shards_.Current()); }
@@ -275,6 +276,10 @@ void OwnerLinks::HandleHeartbeat(Link& link, wire::MetaHeartbeat& heartbeat) {
   link.heartbeat.Swap(&heartbeat);
   links_.TakeList(link, link.heartbeat.metas());
   NoteReach(link, link.heartbeat.unreachable());
+  if (const wire::Grant& grant = link.heartbeat.grant(); grant.may_have_lapsed() && IsInGenerationOf(link) &&
+                                                         shards_.WouldForfeit(grant) &&
+                                                         store_.stats().replicas > 0)
+    StayOut();
   if (link.heartbeat.has_generation()) FollowGeneration(link);
   if (IsInGenerationOf(link)) return HandleShards(link);
   Detach(shards_.StreamClosed(link.number));
@@ -354,10 +359,8 @@ void OwnerLinks::StayOut() {
       "the pool took this node for dead, since another had its address, and no longer knows which changes it "
       "has missed. It stays out until `rangewell recover` is told to keep or drop its replicas");
   doubted_ = true;
-  for (const auto& [number, link] : by_number_) Detach(shards_.StreamClosed(number));
-  shards_.EndLeases();
-  SetLeases();
-  RenewLeases();
+  for (const Link& link : links_.all()) Detach(shards_.StreamClosed(link.number));
+  SendHeartbeats();
 }
 
 wire::Stock OwnerLinks::MemoryStock(const kept::Control& saved) const {

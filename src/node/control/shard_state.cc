@@ -80,7 +80,7 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
 
 // Changes leave tombstones for a drive, and for what an operator has kept, on the roster or not.
 bool ShardState::ForfeitAsStranger() {
-  if (!listed_ || only_from_disk() || kept_by_order_) return false;
+  if (!RestsOnRoster()) return false;
   emptied_in_ = epoch_;
   listed_ = current_ = false;
   memory_synced_.reset();

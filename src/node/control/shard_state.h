@@ -23,6 +23,8 @@ class ShardState {
   uint64_t term() const { return term_; }
   bool current() const { return current_; }  // An owner has synced it in the node's present stay.
   bool from_disk() const { return from_disk_; }
+  // Whether it has replicas that are right only if changes have left tombstones for this run.
+  bool RestsOnRoster() const { return listed_ && !only_from_disk() && !kept_by_order_; }
   bool only_from_disk() const { return from_disk_ && !memory_synced_; }
   // When it asked for its last grant that followed the sync of this attachment.
   Time synced_at() const { return synced_at_; }

@@ -117,6 +117,11 @@ ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaH
   return effects;
 }
 
+bool ShardTable::WouldForfeit(const wire::Grant& grant) const {
+  return lease_.WasStranger(grant) &&
+         std::ranges::any_of(shards_, [](const Shard& shard) { return shard.state.RestsOnRoster(); });
+}
+
 // While a lease runs no change passes the node by, so its shards stay current. That is for a new generation.
 bool ShardTable::TakeGrant(const wire::Grant& grant, Time asked, Time now, Effects& effects) {
   if (!lease_.Accepts(grant, asked, now)) return false;

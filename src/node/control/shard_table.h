@@ -51,6 +51,7 @@ class ShardTable {
   std::vector<bool> Current() const;
   Time OldestSync() const;  // Long ago, if a shard is not attached.
 
+  bool WouldForfeit(const wire::Grant& grant) const;  // Any shard, as a stranger.
   Effects TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat, Time now);
   std::set<uint32_t> StreamClosed(uint64_t server);  // Gives the shards that are detached.
 

@@ -107,6 +107,17 @@ TEST_F(ViewLogTest, AForgottenRunLeavesTheRosterOnlyWhenTheFloorPassesIt) {
   EXPECT_EQ(RunOf(2).on_roster_since, log.number());
 }
 
+TEST_F(ViewLogTest, OnlyARunThatNoOperatorHasGivenUpMayHaveLapsed) {
+  Propose({1, 2, 3}), Write();
+  RetireOldest(), Propose({1}), Write();
+  RetireOldest(), Write();
+  delta.add_forgotten(Hash(2)), delta.add_forgotten(Hash(3)), delta.add_given_up(Hash(3));
+  delta.set_raises_floor(true), Write();
+  Propose({1, 2, 3}), Write();
+  EXPECT_TRUE(RunOf(2).may_have_lapsed);
+  EXPECT_FALSE(RunOf(3).may_have_lapsed);
+}
+
 TEST_F(ViewLogTest, ARunThatHasEndedLeavesAtOnceAndRaisesNoFloor) {
   Propose({1, 2}), Write();
   Release(2, wire::GOODBYE), delta.add_forgotten(Hash(2)), Write();

@@ -148,7 +148,7 @@ TEST_P(Clones, ANodeThatAnOperatorForgotNeedsNoFurtherOrderThoughALaterRunHasLap
   ASSERT_TRUE(Remove("k").ok() && Remove("kept").ok());
   Restart(other());
   sim->RunFor(11min);
-  ASSERT_TRUE(Head("k").has_lapsed());
+  ASSERT_TRUE(Views().Snapshot().any_lapsed());
   sim->Resume(original());
   Until([&] { return HasLease(); });
   EXPECT_EQ(original().node->stats().replicas, 0);
