@@ -139,7 +139,7 @@ wire::NodeName NodeInfo::Name() const {
   return name;
 }
 
-NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
+NodeInfo* Roster::Enrol(const std::string& address, Incarnation run, bool logged) {
   if (const auto known = by_address_.find(address); known != by_address_.end()) {
     for (NodeId id : known->second) {
       if (nodes_[id].incarnation() == run) return &nodes_[id];
@@ -148,7 +148,8 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run) {
   // A node picks its own incarnation, and so could pass for another run, or for the nameless.
   const uint64_t name_hash = HashOf(address, run);
   if (name_hash == kNameless || by_name_hash_.contains(name_hash)) return nullptr;
-  if (nodes_.size() - free_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes)
+  if (!logged &&
+      (nodes_.size() - free_.size() >= kMaxNodes || address.empty() || address.size() > kMaxAddressBytes))
     return nullptr;
 
   if (free_.empty()) {

@@ -155,8 +155,9 @@ class Roster {
   bool AnyRunAt(const std::string& address, const std::function<bool(const NodeInfo&)>& chosen) const;
   const std::set<NodeId>& succeeded() const { return succeeded_; }  // Those with a `succeeded_at`.
 
-  // Null if it is new and there is no room for it.
-  NodeInfo* Enrol(const std::string& address, Incarnation run);
+  // Null if it is new, and its name is unfit or there is no room for it. There is always room for a run that
+  // the view log names, since no change may pass that by unseen.
+  NodeInfo* Enrol(const std::string& address, Incarnation run, bool logged = false);
   // The node is down, and nothing that matters names it. Its id will be another's. Until then it has no run.
   void Release(NodeInfo& node);
   uint64_t enrolments() const { return enrolments_; }

@@ -162,7 +162,7 @@ void Grants::Recount() {
     for (const auto& [hash, run] : log->roster()) {
       const NodeInfo* node = roster_.FindRun(hash);
       if (node == nullptr && hash != kNameless)
-        node = roster_.Enrol(run.name.address(), run.name.incarnation());
+        node = roster_.Enrol(run.name.address(), run.name.incarnation(), /*logged=*/true);
       RW_CHECK(node != nullptr || hash == kNameless);
       records.resize(roster_.nodes().size());
       Record& record = hash == kNameless ? nameless : records[node->id];

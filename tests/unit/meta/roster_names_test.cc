@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/ids.h"
 #include "manual_loop.h"
 #include "meta/roster.h"
 
@@ -14,6 +15,14 @@ TEST(RosterNames, ATwinThatAnotherServerHearsDoesNotPassForTheNodeWhoseAddressIt
   roster.HeardElsewhere({twin.name_hash});
   EXPECT_TRUE(roster.HeardOfLate(twin));
   EXPECT_FALSE(roster.HeardOfLate(node));
+}
+
+TEST(RosterNames, NoNodeCanPickAnIncarnationThatGivesItAnothersNameOrTheNamelessOne) {
+  ManualLoop loop;
+  Roster roster(loop);
+  const uint64_t taken = roster.Enrol("host:7400", 1)->name_hash;
+  EXPECT_EQ(roster.Enrol("other:7400", StableHash("other:7400") ^ taken), nullptr);
+  EXPECT_EQ(roster.Enrol("other:7400", StableHash("other:7400")), nullptr);
 }
 
 }  // namespace
