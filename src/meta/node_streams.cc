@@ -220,14 +220,15 @@ bool NodeStreams::TakeReport(uint64_t peer, wire::Message& message) {
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
     if (Shard* shard = parts_.shards.ForKey(loss.key())) shard->TakeLoss(node.id, loss);
   }
-  if (message.has_uses()) TakeUses(node, message.uses());
+  if (message.has_uses()) TakeUses(node, message.uses(), /*asks=*/message.id() != 0);
   for (const wire::QuotaUses::Use& use : message.quota_uses().uses())
     parts_.quotas.TakeUse(node, use, message.id());
   return true;
 }
 
-void NodeStreams::TakeUses(const NodeInfo& node, const wire::Uses& uses) {
-  std::set<NodeId> to_tell = {node.id};
+void NodeStreams::TakeUses(const NodeInfo& node, const wire::Uses& uses, bool asks) {
+  std::set<NodeId> to_tell;
+  if (asks || !node.pending_uses.empty()) to_tell.insert(node.id);
   for (const wire::Uses::Use& use : uses.uses()) {
     if (use.for_holder() == 0) {
       if (Shard* shard = parts_.shards.ForKey(use.key())) shard->TakeUse(node.id, use);

@@ -70,7 +70,7 @@ class NodeStreams {
   bool Enrol(uint64_t peer, const std::string& host, const wire::NodeHeartbeat& heartbeat);
   void Pass(NodeInfo& node, wire::NodeHeartbeat& heartbeat);
   void SendHeartbeat(uint64_t peer);
-  void TakeUses(const NodeInfo& node, const wire::Uses& uses);
+  void TakeUses(const NodeInfo& node, const wire::Uses& uses, bool asks);
 
   io::Loop& loop_;
   const Config& config_;

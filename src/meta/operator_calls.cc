@@ -74,6 +74,7 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond, Time ask
     node.forgotten |= node.address() == dead;
     if (dead == wire::kAbsentNodes || node.address() == dead) roster_.EndRestartAt(node.address());
   }
+  shards_->ReviewAll();
   shards_->Forget(dead, [respond] { respond(wire::ResponseMessage(wire::OK)); });
 }
 

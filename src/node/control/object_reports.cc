@@ -37,29 +37,35 @@ std::vector<Link*> ObjectReports::SendLosses() {
   return told;
 }
 
-void ObjectReports::AskForUsesSoon() {
+void ObjectReports::SendFrequentUsesSoon() {
   if (!uses_timer_->pending())
-    uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { SendUses(/*ask=*/true); });
+    uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { SendUses(Uses::kFrequent); });
 }
 
 // If the key's owner is silent, any other server can pass a use on to the rest of the replica set.
-void ObjectReports::SendUses(bool ask) {
+void ObjectReports::SendUses(Uses which) {
   uses_timer_->Cancel();
   const Time now = loop_.Now();
-  std::map<uint64_t, wire::Message> reports;
   const Link* detour = nullptr;
   for (const Link& link : links_.all()) {
-    if (ask && !shards_.ShardsOf(link.number).empty()) reports[link.number].mutable_uses();
+    if (which == Uses::kAsk && !shards_.ShardsOf(link.number).empty()) {
+      unsent_uses_[link.number].set_id(1);
+      unsent_uses_[link.number].mutable_uses();
+    }
     if (link.InTouch(now)) detour = &link;
   }
+  std::set<uint64_t> urgent;
   const auto add = [&](const Link& link, const Usage& usage, Incarnation holder) {
-    wire::Message& report = reports[link.number];
-    if (report.uses().uses_size() == kMaxItemsPerReport) link.Send(std::exchange(report, {}));
+    wire::Message& report = unsent_uses_[link.number];
     wire::Uses::Use& use = *report.mutable_uses()->add_uses();
     use.set_key(usage.key);
     wire::SetVersion(use.mutable_version(), usage.version);
     use.set_reads(usage.reads);
     use.set_for_holder(holder);
+    if (usage.frequent) urgent.insert(link.number);
+    if (report.uses().uses_size() < int{kMaxItemsPerReport}) return;
+    link.Send(report);
+    report.mutable_uses()->Clear();
   };
   for (const Usage& usage : store_.TakeUsage()) {
     const Link* owner = OwnerOf(usage.key);
@@ -69,7 +75,11 @@ void ObjectReports::SendUses(bool ask) {
       if (holder != incarnation_) add(*detour, usage, holder);
     }
   }
-  for (const auto& [number, report] : reports) links_.Find(number)->Send(report);
+  std::erase_if(unsent_uses_, [&](const auto& report) {
+    const bool goes = which != Uses::kFrequent || urgent.contains(report.first);
+    if (goes) links_.Find(report.first)->Send(report.second);
+    return goes;
+  });
 }
 
 void ObjectReports::TakeUses(Link& link, const wire::Uses& uses) {

@@ -15,10 +15,16 @@ class ObjectReports {
   std::vector<Link*> SendLosses();  // Says to whom.
 
   // A server sends the uses of this node's objects that it has heard of from elsewhere in answer to a report,
-  // and before each heartbeat. With `ask`, each owner gets a report, even if that is empty.
-  void SendUses(bool ask);
-  void AskForUsesSoon();
+  // and before each heartbeat.
+  enum class Uses : uint8_t {
+    kFrequent,  // Only reports that have a frequently read object go. The others wait.
+    kAll,
+    kAsk,  // Each owner gets a report and answers it, even if there is nothing in either.
+  };
+  void SendUses(Uses which);
+  void SendFrequentUsesSoon();
   void TakeUses(Link& link, const wire::Uses& uses);
+  void StreamClosed(uint64_t server) { unsent_uses_.erase(server); }
 
   // `flush` sends the losses, and then a heartbeat to each server that has had any, and says to whom.
   void SweepExpired(const std::function<std::vector<Link*>()>& flush);
@@ -31,6 +37,7 @@ class ObjectReports {
   MetaLinks& links_;
   const ShardTable& shards_;
   const Incarnation& incarnation_;
+  std::map<uint64_t, wire::Message> unsent_uses_;  // By server.
   std::unique_ptr<io::Timer> uses_timer_ = loop_.NewTimer();
   std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
   Time swept_at_ = kNever;  // As in a Link, until each such heartbeat has been answered.

@@ -147,13 +147,14 @@ void OwnerLinks::Stop(Farewell farewell) {
 
 void OwnerLinks::Closed(Link& link) {
   trimmer_.StreamClosed(link.number);
+  reports_.StreamClosed(link.number);
   NoteReach(link, /*unreachable=*/false);
   Detach(shards_.StreamClosed(link.number));
 }
 
 void OwnerLinks::BeatIn(Duration pause) {
   heartbeat_timer_->Set(loop_.Now() + pause, [this] {
-    reports_.SendUses(/*ask=*/false);
+    reports_.SendUses(ObjectReports::Uses::kAll);
     activity_.Tick(loop_.Now());
     SendHeartbeats();
     links_.FollowSecret();

@@ -41,8 +41,8 @@ class OwnerLinks {
   void ReportLosses() { SendLosses(); }
   void SweepExpired();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
-  void ReportUses() { reports_.SendUses(/*ask=*/true); }
-  void ReportUsesSoon() { reports_.AskForUsesSoon(); }
+  void ReportUses() { reports_.SendUses(ObjectReports::Uses::kAsk); }
+  void ReportUsesSoon() { reports_.SendFrequentUsesSoon(); }
   void SendHeartbeats();
   RelayPuller& relay_puller() { return orders_.relay_puller(); }
   Trimmer& trimmer() { return trimmer_; }
