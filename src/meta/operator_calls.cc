@@ -72,9 +72,9 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond, Time ask
 
   for (NodeInfo& node : roster_.nodes()) {
     node.forgotten |= node.address() == dead;
-    if (dead == wire::kAbsentNodes || node.address() == dead) roster_.EndRestartAt(node.address());
+    if (dead != wire::kAbsentNodes && node.address() != dead) continue;
+    if (std::exchange(node.back_by, kLongAgo) != kLongAgo) shards_->ReviewEntriesOf(node.id);
   }
-  shards_->ReviewAll();
   shards_->Forget(dead, [respond] { respond(wire::ResponseMessage(wire::OK)); });
 }
 

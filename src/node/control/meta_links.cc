@@ -11,6 +11,7 @@ namespace {
 // The pause before the next dial is this share of the time for which the server has been lost.
 constexpr int kLostPerPause = 4;
 constexpr Duration kShortestRedialPause = 200ms;
+constexpr Duration kRedialJitter = 100ms;
 // A server that the others no longer name is dialed more rarely. They say so at once if it joins again.
 constexpr Duration kUnnamedAfter = 2 * kHeartbeatInterval;
 // Nodes learn of a new secret together, and a put fails if it loses touch with all its holders at once.
@@ -138,7 +139,8 @@ void MetaLinks::Closed(Link& link, const std::string& why) {
       others_answer && now - link.last_named_ > kUnnamedAfter
           ? kLongestRedialPause
           : std::clamp((now - link.lost_at_) / kLostPerPause, kShortestRedialPause, kHeartbeatInterval);
-  link.redial_->Set(now + Between(pause / 2, pause, loop_.Random()), [this, &link] { Dial(link); });
+  link.redial_->Set(now + Between(pause - kRedialJitter, pause, loop_.Random()),
+                    [this, &link] { Dial(link); });
 }
 
 void MetaLinks::FollowSecret() {
