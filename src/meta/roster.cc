@@ -127,9 +127,8 @@ const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
 }
 
 NodeInfo* Roster::Find(const std::string& address) {
-  auto found = by_address_.find(address);
-  if (found == by_address_.end()) return nullptr;
-  return &nodes_[*std::ranges::find_if(found->second, [&](NodeId id) { return !nodes_[id].displaced; })];
+  const auto found = holders_.find(address);
+  return found != holders_.end() ? &nodes_[found->second] : nullptr;
 }
 
 wire::NodeName NodeInfo::Name() const {
@@ -179,6 +178,7 @@ void Roster::Release(NodeInfo& node) {
   free_.insert(node.id);
   std::vector<NodeId>& runs = by_address_.at(address);
   std::erase(runs, node.id);
+  holders_.erase(address);
   runs.empty() ? void(by_address_.erase(address)) : AwardAddress(address);
   node = {.id = node.id, .displaced = true};
   node.heartbeat.set_address(address);
@@ -194,6 +194,7 @@ void Roster::AwardAddress(const std::string& address) {
                       node.up() ? loop_.Now() - node.started : node.down_since.time_since_epoch());
   });
   for (NodeId id : claimants) nodes_[id].displaced = id != winner;
+  holders_[address] = winner;
 }
 
 void Roster::Checked(NodeInfo& node, bool answered) {

@@ -176,7 +176,6 @@ class Roster {
   void Disconnected(NodeInfo& node);
   void SaidFarewell(NodeInfo& node, NodeInfo::Farewell farewell);
   void SaidRestarting(NodeInfo& node);
-  void EndRestartAt(const std::string& address);  // Repairs wait no longer for whatever ran there.
   // The node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);
   // The repair counts against the node for as long as the result is kept.
@@ -194,6 +193,7 @@ class Roster {
   Time informed_since() const;
   void NoteSucceeded(NodeInfo& node);
   void NoteAlive(NodeInfo& node);
+  void EndRestartAt(const std::string& address);  // Repairs wait no longer for whatever ran there.
   void AwardAddress(const std::string& address);
 
   io::Loop& loop_;
@@ -208,6 +208,7 @@ class Roster {
   std::unordered_map<uint64_t, Time> heard_elsewhere_;  // By the hash of its name, if it was not up here.
   std::unordered_map<uint64_t, NodeId> by_name_hash_;
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
+  std::unordered_map<std::string, NodeId> holders_;  // Of each address, the run that is not displaced.
   std::set<NodeId> succeeded_;
   std::set<NodeId> free_;
   uint64_t enrolments_ = 0;

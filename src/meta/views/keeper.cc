@@ -127,7 +127,7 @@ void Keeper::Describe(wire::MemberRenewal& renewal) const {
   for (const NodeId id : roster_.succeeded()) {
     const NodeInfo& node = roster_[id];
     const ViewLog::Run* run = log->Find(node.name_hash);
-    if (run == nullptr || !run->absent()) continue;
+    if (run == nullptr || !run->absent() || run->forgotten) continue;
     const NodeInfo* successor = roster_.SuccessorOf(node);
     const bool disks_are_back = run->ended() && successor != nullptr &&
                                 !successor->heartbeat.awaits_drive() && has_synced_(successor->id);

@@ -221,7 +221,7 @@ bool Proposal::ForgottenMayGo() const {
     any |= forgotten;
     sleepers |= !forgotten && !run.ended() && run.absent() && run.absent_since > log_.floor();
   }
-  return any && (!sleepers || CountAbsent(log_) > MostAbsent(log_));
+  return any && (!sleepers || 2 * CountAbsent(log_) > MostAbsent(log_));
 }
 
 wire::ViewDelta Proposal::Finish() {
