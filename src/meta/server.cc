@@ -259,7 +259,7 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   if (!IsQualifiedKey(key)) return respond(wire::ResponseMessage(wire::INVALID, "the key is malformed"));
   if (membership_->ledger_lost()) return respond(NoLedger());
   // Not a final answer: the trouble may be over, with the last attempt still waiting out its timeout.
-  if (logs_stalled())
+  if (shards_->logs_stalled())
     return respond(wire::ResponseMessage(wire::RETRY, "the ledger takes no writes from the key's owner"));
   Shard* shard = shards_->ForKey(key);
   if (shard == nullptr && membership_->unproven())

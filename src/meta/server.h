@@ -38,7 +38,7 @@ class Server {
   // Whether it owns the key's shard, and has taken that node's whole inventory of it.
   bool HasInventory(const std::string& key, Incarnation node);
   // The ledger takes no entry of this server's logs, although it takes its renewals.
-  bool logs_stalled() const { return shards_->logs_stalled(); }
+  bool logs_stalled() const { return shards_->logs_stalled() || keeper_->stalled(); }
   uint64_t lease_renewals() const { return polls_->renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
   std::set<std::string> UnprovedNodes() const { return nodes_->UnprovedNodes(); }  // As in a Description.

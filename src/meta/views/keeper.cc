@@ -12,6 +12,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kStalledAfter = 8s;
 // A node's restart takes two entries and should be quick, but nodes that start by the thousand must share
 // them.
 constexpr Duration kPausePerEntry = 500ms;
@@ -28,8 +29,11 @@ bool Keeper::IsKeeper() const {
          (membership_.watches().keeper() == membership_.id() || !forget_.empty());
 }
 
+bool Keeper::stalled() const { return IsKeeper() && loop_.Now() - kStalledAfter > failing_since_; }
+
 void Keeper::Advance() {
   if (loop_.Now() >= forget_until_) forget_.clear();
+  if (!IsKeeper()) failing_since_ = kNever;
   if (writing_ || !IsKeeper()) return;
   const ViewReader& views = membership_.views();
   if (!views.latest()) return Migrate();
@@ -42,7 +46,8 @@ void Keeper::Advance() {
   const Time now = loop_.Now();
   if (views.current_at() < written_at_ || now < paced_until_ - kEntriesWithoutPause * kPausePerEntry) return;
   wire::ViewDelta delta = ProposeEntry(membership_, roster_, forget_);
-  if (delta.ByteSizeLong() > 0) Write(std::move(delta));
+  if (delta.ByteSizeLong() > 0) return Write(std::move(delta));
+  failing_since_ = kNever;
 }
 
 void Keeper::Write(wire::ViewDelta delta) {
@@ -68,12 +73,14 @@ void Keeper::Write(wire::ViewDelta delta) {
 // Whatever the outcome, the next poll shows what happened.
 void Keeper::Commit(std::vector<ledger::Cell> writes, ledger::Cell guard) {
   writing_ = true;
+  failing_since_ = std::min(failing_since_, loop_.Now());
   ledger_.Apply({.guards = {{keys::Membership(membership_.id()), keys::kPresent}, std::move(guard)},
                  .writes = std::move(writes),
                  .urgent = true},
                 kCallTimeout, lifetime_.Guard([this](ledger::Commit commit) {
                   writing_ = false;
                   written_at_ = loop_.Now();
+                  if (commit.outcome != ledger::Outcome::kUnknown) failing_since_ = kNever;
                   if (commit.outcome == ledger::Outcome::kCommitted) membership_.PollNow();
                 }));
 }

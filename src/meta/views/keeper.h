@@ -25,6 +25,7 @@ class Keeper {
   void Describe(wire::MemberRenewal& renewal) const;  // Its `done_with`, whether or not it is the keeper.
   // An operator has declared whatever ran at that address dead. It is said again until the log shows that.
   void Forget(const std::string& address);
+  bool stalled() const;  // As for a LogWriter.
 
  private:
   bool IsKeeper() const;
@@ -45,6 +46,7 @@ class Keeper {
   uint64_t last_tried_ = UINT64_MAX;  // The entry's number.
   bool writing_ = false;
   Time written_at_ = kLongAgo;  // When the last write ended.
+  Time failing_since_ = kNever;
   Time paced_until_ = kLongAgo;
   std::optional<Migration> migration_;
   bool writing_snapshot_ = false;

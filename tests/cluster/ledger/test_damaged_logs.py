@@ -8,8 +8,9 @@ import pytest
 from cluster.ledger.mishaps import await_puts
 from cluster.ledger_cells import (
     HEADS,
-    LISTS,
     TOMBSTONES,
+    VIEWS,
+    VIEWS_HEAD,
     Cell,
     Change,
     cells,
@@ -37,8 +38,9 @@ DAMAGE: dict[str, tuple[bytes, Change]] = {
     "the start of its key": (HEADS, lambda key, value: (flipped(key, 0, 1), value)),
     "the shard in its key": (HEADS, lambda key, value: (flipped(key, len(HEADS), 1), value)),
     "the end of its key": (HEADS, lambda key, value: (flipped(key, -1, 0x40), value)),
-    "its lists of nodes": (LISTS, two_bits),
-    "the keys of those lists": (LISTS, lambda key, value: (flipped(key, -1, 1), value)),
+    "the head of the views": (VIEWS_HEAD, two_bits),
+    "the views' lists of nodes": (VIEWS, two_bits),
+    "the keys of those lists": (VIEWS, lambda key, value: (flipped(key, -1, 1), value)),
 }
 
 
