@@ -104,11 +104,6 @@ bool Roster::HeardOfLate(const NodeInfo& node) const {
          (elsewhere != heard_elsewhere_.end() && loop_.Now() < elsewhere->second + 2 * kRenewalInterval);
 }
 
-bool Roster::IsReplaced(const NodeInfo& node) {
-  const NodeInfo* successor = HeardOfLate(node) ? nullptr : SuccessorOf(node);
-  return successor != nullptr && successor->reach == NodeInfo::kReached;
-}
-
 const NodeInfo* Roster::SuccessorOf(const NodeInfo& node) {
   const NodeInfo* successor = node.displaced && !node.up() ? Find(node.address()) : nullptr;
   return successor != nullptr && successor->up() ? successor : nullptr;

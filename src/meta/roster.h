@@ -140,8 +140,6 @@ class Roster {
   bool IsWorthAwaiting(const NodeInfo& node) const {
     return loop_.Now() < node.restart_began + NodeInfo::kQuickRestart;
   }
-  // Whether it is not heard, and another node answers at its address.
-  bool IsReplaced(const NodeInfo& node);
 
   // Null if the run has been succeeded, or this server has never heard of it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;

@@ -90,13 +90,12 @@ bool Closings::HasRunOut(const Superseded& old, const ViewLog& log, const wire::
   return false;
 }
 
-// A voter at whose address another run answers is taken to be dead: see docs/guarantees.md.
+// Another run at a voter's address proves nothing, since it may be a clone.
 bool Closings::VotersHaveMovedOn(const Superseded& old, const ViewLog& log) const {
   const auto votes_no_more = [&](RunHash voter) {
     const ViewLog::Run* run = log.Find(voter);
     const NodeInfo* node = roster_.FindRun(voter);
     return run == nullptr || run->ended() || run->forgotten ||
-           (node != nullptr && roster_.IsReplaced(*node)) ||
            (node != nullptr && node->heartbeat.mark().index() >= old.next && log.Has(node->heartbeat.mark()));
   };
   return std::cmp_greater_equal(std::ranges::count_if(old.view.voters, votes_no_more),

@@ -109,6 +109,20 @@ TEST_P(Clones, AHungNodeThatIsRestartedDoesNotWait) {
   EXPECT_EQ(std::ranges::count_if(description.nodes(), [](const auto& node) { return node.up(); }), 4);
 }
 
+TEST_P(Clones, OneDoesNotEndTheWaitForOriginalsThatAServerPollsBeyondAPartition) {
+  BeginWithTheOriginal(/*metas=*/2);
+  Program &beyond = Owner("k"), &heir = Standby("k");
+  Cut(beyond.id(), sim->ledger().place().id);
+  for (const Program* program : {&beyond, &original(), &other()}) Cut(*program, heir);
+  StartTheClone();
+  Cut(*clone, beyond);
+  sim->RunFor(30s);
+  ASSERT_TRUE(HasLease());
+  EXPECT_FALSE(Remove("k").ok());
+  BringTheOriginalBack();
+  EXPECT_CODE(Remove("k"), kOk);
+}
+
 TEST_P(Clones, AnOriginalThatIsBackWithinTenMinutesLosesOnlyWhatWasRemoved) {
   BeginWithTheOriginal();
   sim->Pause(original());
