@@ -120,7 +120,7 @@ void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
 
 void OwnerLinks::AwaitParting(Time until, const io::Callback& done) {
   if (loop_.Now() >= until || !links_.parting()) return done();
-  heartbeat_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
+  parting_timer_->Set(loop_.Now() + 1ms, [this, until, done] { AwaitParting(until, done); });
 }
 
 void OwnerLinks::SetLeases() { store_.leases().Set(shards_.lease().ends(), shards_.Current()); }

@@ -87,6 +87,7 @@ class OwnerLinks {
   Traffic& traffic_;
   Activity activity_;
   std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
+  std::unique_ptr<io::Timer> parting_timer_ = loop_.NewTimer();
 
   Incarnation incarnation_;
   Time started_;
