@@ -40,7 +40,7 @@ DAMAGE: dict[str, tuple[bytes, Change]] = {
     "the end of its key": (HEADS, lambda key, value: (flipped(key, -1, 0x40), value)),
     "the head of the views": (VIEWS_HEAD, two_bits),
     "the views' lists of nodes": (VIEWS, two_bits),
-    "the keys of those lists": (VIEWS, lambda key, value: (flipped(key, -1, 1), value)),
+    "the keys of those lists": (VIEWS, lambda key, value: (flipped(key, -1, 0x40), value)),
 }
 
 
