@@ -23,14 +23,14 @@ A run that left only its disks leaves the log as soon as its successor has liste
 
 Forgetting at first cost the original of a clone its objects, with no order: see [below](#a-run-that-returns-after-it-has-lapsed). The other choice was to keep every crashed run until `rangewell forget`. Then each crash would need an operator, and 1,024 would overflow the log.
 
-**One guess could cost an answer.** A member at whose address another run answered counted towards *closing* a view. The model shows both sides:
+**One guess can cost an answer, as it could before.** A member at whose address another run answers counts towards *closing* a view. The model shows both sides:
 
 | A successor counts | The run | The cost |
 | --- | --- | --- |
-| Yes, as at first | A quarter of the nodes are cloned, while the originals and one of the view's servers go on beyond a partition | Polls renew the originals' leases, and a removed object is read. In a pool of up to four, that is one clone |
-| No, since [one view](membership.md) | One of the view's servers is dead for good, and over three quarters of the nodes crash and restart | Changes wait for two hours, or for `forget` |
+| Yes, which is kept | A quarter of the nodes are cloned, while the originals and one of the view's servers go on beyond a partition | Polls renew the originals' leases, and a removed object is read. In a pool of up to four, that is one clone |
+| No | One of the view's servers is dead for good, and over three quarters of the nodes crash and restart | Changes wait for two hours, or for `forget` |
 
-The second is a power cut after which one server stays dead. The guarantees at first promised that it needs no operator. That promise was given up, since it costs only time, and the first costs an answer.
+The second is an ordinary power cut, and the guarantees promise that it needs no operator. The first stays among their assumptions.
 
 ## A run that returns after it has lapsed
 

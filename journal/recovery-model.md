@@ -47,7 +47,7 @@ These two runs look alike to an owner, and need different answers.
 | The new runs are clones. The originals are with that server, beyond a partition | A removed object is read (`SeatsCloseNothing` 2415) | Right |
 
 The model takes the last column, which costs time and no answer. **That wait is an excuse which the checker did not have before.** It is the only one that grew.
-The product took the other column until it had [one view](membership.md).
+The product takes the other column, so these runs do not cover its closing of views. [The model of one view](membership.md) has the product's rule, as `SuccessorsClose`, and no clones.
 A server that runs again at its address still counts, so a restart of the whole pool waits for nothing. A clone of a server is not modelled.
 
 ## What the checker forgives

@@ -36,8 +36,8 @@ TEST_P(ClosedViews, NorIfItGrewOnlyAfterItsFirstViewHadClosed) {
   EXPECT_TRUE(sim->RunUntil([&] { return Views().views().size() == 1; }, 30s));
 }
 
-// They could be clones. On even seeds the server runs again too, and on the others an operator forgets it.
-TEST_P(ClosedViews, NodesThatRunAgainAreNotEnoughWithoutWordOfTheServer) {
+// After a wipe nobody can name the members of the earlier views, so no successor of theirs would count.
+TEST_P(ClosedViews, NodesThatRunAgainAreEnoughSoonAfterAWipe) {
   Begin({.nodes = 2, .metas = 3, .shards = 1});
   Put("k");
   Program& owner = Owner("k");
@@ -49,13 +49,6 @@ TEST_P(ClosedViews, NodesThatRunAgainAreNotEnoughWithoutWordOfTheServer) {
   for (Program& node : sim->nodes()) sim->Start(node);
 
   sim->RunFor(30s);
-  EXPECT_CODE(Put("k"), kUnavailable);
-  if (GetParam() % 2 == 0) {
-    sim->Start(owner);
-  } else {
-    EXPECT_TRUE(sim->Forget(owner.address).ok());
-  }
-  sim->RunFor(kLeaseWait);
   EXPECT_TRUE(Put("k").yes);
 }
 
