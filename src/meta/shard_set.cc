@@ -115,6 +115,7 @@ void ShardSet::NoteIfStuck(NodeInfo& node) const {
 void ShardSet::NodeDown(NodeId node) {
   ForEach([node](Shard& shard) { shard.NodeDown(node); });
   NoteIfStuck(services_.roster[node]);
+  marked_.erase(services_.roster[node].name_hash);
 }
 
 bool ShardSet::HasSynced(NodeId node) const {
@@ -290,10 +291,11 @@ void ShardSet::ContinueCensuses(size_t shards_left, Duration worked) {
   for (const io::Callback& done : std::exchange(census_waiters_, {})) done();
 }
 
-bool ShardSet::HasMarksFor(uint64_t& told) {
-  const uint64_t landed = services_.entries_landed;
-  if (std::exchange(entries_marked_, landed) != landed) nodes_marked_ = 0;
-  return std::exchange(told, landed) != landed && ++nodes_marked_ <= kNodesMarked;
+bool ShardSet::HasMarksFor(const NodeInfo& node, uint64_t& told) {
+  if (marked_.size() == kNodesMarked && node.name_hash > *marked_.rbegin()) return false;
+  marked_.insert(node.name_hash);
+  if (marked_.size() > kNodesMarked) marked_.erase(std::prev(marked_.end()));
+  return std::exchange(told, services_.entries_landed) != services_.entries_landed;
 }
 
 bool ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {

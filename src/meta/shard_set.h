@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "meta/index/inventory_pacer.h"
@@ -44,7 +45,7 @@ class ShardSet {
   bool FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const;
   // Whether the heartbeat that a node is about to get should be filled for the sake of new marks. `told` is
   // kept for that node.
-  bool HasMarksFor(uint64_t& told);
+  bool HasMarksFor(const NodeInfo& node, uint64_t& told);
   void TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   bool IsOverdue(NodeId node) const;  // As in Tenure.
@@ -94,8 +95,7 @@ class ShardSet {
   std::optional<LedgerSweeper> sweeper_;
   std::vector<Slot> slots_;
   Time confirmed_since_ = kNever;  // When the epochs under way began.
-  uint64_t entries_marked_ = 0;    // When so many had landed,
-  size_t nodes_marked_ = 0;        // so many nodes were given their marks.
+  std::set<uint64_t> marked_;      // The least hashes of names, of the nodes that are up.
   size_t next_census_ = 0;
   Time census_rests_until_ = kLongAgo;
   std::vector<io::Callback> census_waiters_;
