@@ -16,6 +16,7 @@ struct Stats {
   uint64_t retirements = 0;
   uint64_t log_entries = 0;
   uint64_t reviews = 0;  // Of entries, by their reconcilers.
+  uint64_t keep_orders = 0;
   uint64_t tombstones = 0;
   uint64_t repairs = 0;
   uint64_t relays = 0;

@@ -213,6 +213,8 @@ class Store {
   bool MakeSpare(const Version& version, const std::string& keeper);
   bool Keep(const Version& version);
   bool IsSpare(const Version& version) const;
+  // Only for a spare that is being visited.
+  const std::string& KeeperOf(const Replica& spare) const { return spares_.AddressOfKeeper(spare); }
   void KeepSpares(const std::set<uint32_t>& shards);
 
   // A keeper's answer: whether another node may shed its spare of this replica.

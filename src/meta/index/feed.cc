@@ -10,8 +10,9 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kHoldFor = 250ms;
-// Puts wait this long for a standby that has stalled. Doing without it then costs an entry in each log.
-constexpr Duration kPatience = 200ms;
+// Puts wait this long for a standby that has stalled. Doing without it then costs an entry in each log, and
+// has the holders tell every server of each put, which is the last thing that a busy pool needs.
+constexpr Duration kPatience = 500ms;
 constexpr int kChangesPerAnswer = 2048;
 // A copy of a shard takes only the room that changes leave, so a put waits for no more than one such step.
 constexpr int kCopiedPerAnswer = 256;

@@ -81,7 +81,13 @@ bool NodeReports::IsAlive(NodeId node, const wire::Inventory::Item& item, const 
 void NodeReports::CountAsHeld(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
   catalog_.Set(entry, node, Copy::kHeld);
   Copy& copy = *entry.CopyOn(node);
-  copy.role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  copy.role = item.keeper() != 0 ? Copy::kSpare : Copy::kKeeps;
+  copy.keeper = node;  // Unless it is found, in which case the spare may stay one.
+  for (const Incarnation member : item.replica_set()) {
+    const NodeInfo* keeper =
+        item.keeper() != 0 ? catalog_.services().roster.FindIncarnation(member) : nullptr;
+    if (keeper != nullptr && StableHash(keeper->address()) == item.keeper()) copy.keeper = keeper->id;
+  }
   copy.set_size = std::max(copy.set_size, static_cast<uint8_t>(item.replica_set_size()));
   // It must know that it has been replaced before its inventory ends, or it would count against a quota.
   const Incarnation holder = catalog_.services().roster[node].incarnation();

@@ -38,6 +38,8 @@ void Spares::Published(Entry& entry, const std::string& writer_host) {
 Time Spares::Review(Entry& entry) {
   for (Copy& copy : entry.copies) {
     if (copy.state != Copy::kHeld || copy.role != Copy::kSpare || !catalog_.attached(copy.node)) continue;
+    // The end of its inventory leads to a review.
+    if (services_.shedding && services_.roster[copy.keeper].up() && !catalog_.attached(copy.keeper)) continue;
     const Copy* keeper = entry.CopyOn(copy.keeper);
     if (!services_.shedding || keeper == nullptr || !CanKeep(*keeper))
       OrderToKeep(entry, copy, /*then_spare_the_rest=*/false);
@@ -73,6 +75,7 @@ Copy& Spares::ChooseKeeper(Entry& entry, const std::string& writer_host) {
 
 void Spares::OrderToKeep(Entry& entry, Copy& copy, bool then_spare_the_rest) {
   copy.role = Copy::kAskedToKeep;
+  ++services_.stats.keep_orders;
   catalog_.Order(copy.node, wire::Order::KEEP, entry,
                  [this, node = copy.node, then_spare_the_rest](Entry* kept, wire::Response* response) {
                    Copy* keeper = kept != nullptr ? kept->CopyOn(node) : nullptr;

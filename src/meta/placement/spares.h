@@ -2,8 +2,8 @@
 //
 // One holder, the keeper, confirms that its replica is not a spare, and then the others are told that theirs
 // are. A node asks the keeper before it sheds, so a wrong choice here can waste memory, but lose nothing. A
-// copy counts as a spare from when that order is sent until its node confirms an order to keep it. Earlier
-// owners' spares need no thought, since a node forgets them before it sends a new owner its inventory.
+// copy counts as a spare from when that order is sent until its node confirms an order to keep it. An earlier
+// owner's spares stay as they are, since an inventory names each one's keeper.
 #pragma once
 
 #include "meta/index/catalog.h"

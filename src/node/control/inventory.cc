@@ -23,12 +23,13 @@ wire::Inventory::Item& Name(wire::Inventory::Item& item, std::string_view key, c
   return item;
 }
 
-void Describe(const Replica& replica, Time now, wire::Inventory::Item& item) {
+void Describe(const Store& store, const Replica& replica, Time now, wire::Inventory::Item& item) {
   Name(item, replica.key(), replica.version,
        replica.published() ? wire::Inventory::PUBLISHED : wire::Inventory::PREPARED);
   item.mutable_replica_set()->Assign(replica.replica_set.begin(), replica.replica_set.end());
   item.mutable_digest()->assign(replica.digest());
   item.set_size(replica.size);
+  item.set_keeper(replica.keeper != 0 ? StableHash(store.KeeperOf(replica)) : 0);
   wire::SetOrigin(item.mutable_origin(), replica.origin());
   item.set_unused_ms(
       static_cast<uint32_t>(std::clamp<int64_t>((now - replica.last_used) / 1ms, 0, UINT32_MAX)));
@@ -110,7 +111,7 @@ void InventoryStream::ListReplicas(Store& store, size_t budget, Time now) {
   const auto add = [&](const Replica& replica) {
     if (!IsListed(replica)) return;
     wire::Inventory::Item& item = count < items.size() ? items[count] : *items.Add();
-    Describe(replica, now, item);
+    Describe(store, replica, now, item);
     const auto behind = behind_.find(resume_at_->shard);
     item.set_behind(behind != behind_.end() && behind->second.contains(replica.version));
     ++count;
@@ -131,7 +132,7 @@ wire::Message AnswerSendItem(Store& store, const std::string& key, const Version
   wire::Message answer;
   wire::Response& response = *answer.mutable_response();
   store.Visit(version, [&](const Replica& replica) {
-    if (IsListed(replica) && replica.key() == key) Describe(replica, now, *response.mutable_item());
+    if (IsListed(replica) && replica.key() == key) Describe(store, replica, now, *response.mutable_item());
   });
   const auto relay = store.relays().Peek(version);
   if (!response.has_item() && relay && relay->options().key == key)
@@ -155,7 +156,7 @@ std::vector<wire::Message> AnswerLookup(Store& store, const wire::Lookup& lookup
   std::vector<wire::Message> answers;
   const auto add = [&](const Replica& replica) {
     if (hashes.contains(replica.key_hash()) && replica.published() && IsListed(replica))
-      Describe(replica, now, *answers.emplace_back().mutable_response()->mutable_item());
+      Describe(store, replica, now, *answers.emplace_back().mutable_response()->mutable_item());
   };
   size_t looked_at = 0;
   for (const uint32_t shard : shards) {

@@ -13,6 +13,8 @@
 namespace rangewell::node {
 namespace {
 
+// Long enough for a takeover, which would otherwise cost two orders for each object.
+constexpr Duration kSparesOutlastOwnerFor = kTakeoverWait + 750ms;
 constexpr Duration kAwaitPartingFor = 250ms;
 
 void CountUnreadDrives(Store& store, size_t missing, wire::NodeHeartbeat& heartbeat) {
@@ -149,7 +151,11 @@ void OwnerLinks::Closed(Link& link) {
   trimmer_.StreamClosed(link.number);
   reports_.StreamClosed(link.number);
   NoteReach(link, /*unreachable=*/false);
-  Detach(shards_.StreamClosed(link.number));
+  const std::set<uint32_t> orphans = shards_.StreamClosed(link.number);
+  Detach(orphans);
+  // An heir has had that time already.
+  if (loop_.Now() >= Time(Duration(link.heartbeat.node_clock_ns())) + kSilenceLimit)
+    store_.KeepSpares(orphans);
 }
 
 void OwnerLinks::BeatIn(Duration pause) {
@@ -415,7 +421,14 @@ void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
   if (shards.empty()) return;
   for (Link& link : links_.all()) link.inventory.Cancel(shards);
   orders_.CancelRepairs(shards);
-  store_.KeepSpares(shards);
+  if (!spares_timer_->pending())
+    spares_timer_->Set(loop_.Now() + kSparesOutlastOwnerFor, [this] { EndSparesWithoutOwners(); });
+}
+
+// Nobody would choose another keeper for them.
+void OwnerLinks::EndSparesWithoutOwners() {
+  const std::vector<uint32_t>& shards = shards_.ShardsOf(0);
+  store_.KeepSpares({shards.begin(), shards.end()});
 }
 
 void OwnerLinks::HandleShards(Link& link) {

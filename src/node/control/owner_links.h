@@ -74,6 +74,7 @@ class OwnerLinks {
   void NoteReach(Link& link, bool unreachable);
   void HandleDrain(const wire::Drain& drain);
   void Detach(const std::set<uint32_t>& shards);
+  void EndSparesWithoutOwners();
   void HandleShards(Link& link);
   void DropWhatMayBeStale(const ShardTable::Effects& effects);
   void FollowClock(const Link& link);
@@ -88,6 +89,7 @@ class OwnerLinks {
   Activity activity_;
   std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
   std::unique_ptr<io::Timer> parting_timer_ = loop_.NewTimer();
+  std::unique_ptr<io::Timer> spares_timer_ = loop_.NewTimer();
 
   Incarnation incarnation_;
   Time started_;

@@ -27,6 +27,9 @@ class Spares {
   // These two void any answer that is on its way.
   void Make(Replica& replica, const std::string& keeper);
   void Keep(Replica& replica);
+  const std::string& AddressOfKeeper(const Replica& spare) const {
+    return keepers_[spare.keeper - 1].address;
+  }
 
   // False if it counts as a last copy. Otherwise it is `leaving`, and its memory counts as room.
   bool Offer(Replica& replica, const Arrival& room_for);
