@@ -1,6 +1,8 @@
 // What all of a server's shards share.
 #pragma once
 
+#include <set>
+
 #include "base/budget.h"
 #include "meta/index/begun_puts.h"
 #include "meta/index/feed.h"
@@ -35,6 +37,7 @@ struct Services {
   bool shedding = false;
   uint32_t last_attachment = 0;
   uint64_t entries_landed = 0;  // In any shard's log.
+  std::set<uint64_t> marked{};  // The nodes that get every mark: those that are up with the least hashes.
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   BegunPuts begun_puts{};

@@ -115,7 +115,7 @@ void ShardSet::NoteIfStuck(NodeInfo& node) const {
 void ShardSet::NodeDown(NodeId node) {
   ForEach([node](Shard& shard) { shard.NodeDown(node); });
   NoteIfStuck(services_.roster[node]);
-  marked_.erase(services_.roster[node].name_hash);
+  services_.marked.erase(services_.roster[node].name_hash);
 }
 
 bool ShardSet::HasSynced(NodeId node) const {
@@ -292,9 +292,10 @@ void ShardSet::ContinueCensuses(size_t shards_left, Duration worked) {
 }
 
 bool ShardSet::HasMarksFor(const NodeInfo& node, uint64_t& told) {
-  if (marked_.size() == kNodesMarked && node.name_hash > *marked_.rbegin()) return false;
-  marked_.insert(node.name_hash);
-  if (marked_.size() > kNodesMarked) marked_.erase(std::prev(marked_.end()));
+  std::set<uint64_t>& marked = services_.marked;
+  if (marked.size() == kNodesMarked && node.name_hash > *marked.rbegin()) return false;
+  marked.insert(node.name_hash);
+  if (marked.size() > kNodesMarked) marked.erase(std::prev(marked.end()));
   return std::exchange(told, services_.entries_landed) != services_.entries_landed;
 }
 

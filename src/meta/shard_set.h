@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "meta/index/inventory_pacer.h"
@@ -95,7 +94,6 @@ class ShardSet {
   std::optional<LedgerSweeper> sweeper_;
   std::vector<Slot> slots_;
   Time confirmed_since_ = kNever;  // When the epochs under way began.
-  std::set<uint64_t> marked_;      // The least hashes of names, of the nodes that are up.
   size_t next_census_ = 0;
   Time census_rests_until_ = kLongAgo;
   std::vector<io::Callback> census_waiters_;

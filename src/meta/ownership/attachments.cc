@@ -63,7 +63,9 @@ bool Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     Move(node.id, Attachment::kAsked);
   }
   if (attachment.state < Attachment::kReported) return true;
-  if (attachment.mark_sent < log_.landed().position().index()) AddMark(attachment, news());
+  if (attachment.mark_sent < log_.landed().position().index() &&
+      (attachment.mark_sent == 0 || log_.awaits_witnesses() || services_.marked.contains(node.name_hash)))
+    AddMark(attachment, news());
 
   if (IsStuck(node.id)) {
     Attachment unjudged = attachment;  // A node judges nothing in a trial that comes without a grant.

@@ -1,11 +1,13 @@
 // What a fault costs in control traffic may grow with the nodes, and with the shards, but not with both.
+#include <ranges>
+
 #include "stories/story.h"
 
 namespace rangewell::sim {
 namespace {
 
 constexpr Duration kWatchedFor = 30s;  // The node is absent by then, and its replicas are made good.
-constexpr int kObjects = 600;
+constexpr size_t kObjects = 600;
 
 // Between nodes and meta servers, beyond what the same time costs at rest.
 struct Cost {
@@ -17,18 +19,25 @@ class CostOfFaults : public Story {
  protected:
   using Fault = std::function<void(Program& node)>;
 
+  // The first two nodes hold every object. Those are another tenant's, which the checks need not follow.
   void BeginAtRest(int nodes, int metas, uint32_t shards) {
-    Begin({.nodes = nodes,
-           .metas = metas,
-           .clients = 1,
-           .shedding = false,
-           .shards = shards,
-           .node_memory = 1 << 20,
-           .max_events = UINT64_MAX});
-    for (int i = 0; i < kObjects; ++i) sim->Put(0, "key " + std::to_string(i), 100, 30s), sim->RunFor(1ms);
-    sim->AwaitCalls();
-    Until([&] { return Views().views().size() == 1; });
-    sim->RunFor(3s);
+    sim.emplace(GetParam(), PoolShape{.nodes = nodes,
+                                      .metas = metas,
+                                      .clients = 1,
+                                      .shedding = false,
+                                      .shards = shards,
+                                      .node_memory = 1 << 20,
+                                      .max_events = UINT64_MAX});
+    for (Program& node : sim->nodes() | std::views::drop(2)) sim->Kill(node);
+    sim->AwaitServing();
+    Program& tenant = sim->StartTenant("other", nullptr);
+    for (size_t i = 0; i < kObjects; ++i, sim->RunFor(1ms))
+      tenant.client->PutAsync(std::to_string(i), {}, {}, [](const Result<bool>&) {});
+    Until([&] { return sim->nodes()[0].node->stats().replicas == kObjects; });
+    for (Program& node : sim->nodes()) sim->Start(node);
+    sim->AwaitServing();
+    sim->RunFor(15s);
+    ASSERT_EQ(Views().views().size(), 1);
     at_rest_ = {};
     at_rest_ = CostOf([](Program&) {});
   }
@@ -45,7 +54,7 @@ class CostOfFaults : public Story {
       ++cost.sends;
       cost.bytes += static_cast<int64_t>(bytes);
     };
-    fault(*victim());
+    fault(sim->nodes()[1]);
     sim->RunFor(kWatchedFor);
     sim->network().on_send = nullptr;
     return cost;
@@ -53,7 +62,6 @@ class CostOfFaults : public Story {
 
   // A node that holds something is paused, comes back, and dies. Gives what each of those costs.
   std::array<Cost, 3> CostsIn(int nodes, int metas, uint32_t shards) {
-    victim_ = nullptr;
     BeginAtRest(nodes, metas, shards);
     const Cost silence = CostOf([&](Program& node) { sim->Pause(node); });
     EXPECT_EQ(AbsentRuns(), 1);
@@ -89,10 +97,7 @@ class CostOfFaults : public Story {
   }
 
  private:
-  Program* victim() { return victim_ = victim_ != nullptr ? victim_ : Holders("key 0").at(0); }
-
   Cost at_rest_;
-  Program* victim_ = nullptr;
 };
 
 INSTANTIATE_TEST_SUITE_P(, CostOfFaults, testing::Values(1), testing::PrintToStringParamName());
