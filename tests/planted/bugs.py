@@ -129,15 +129,15 @@ BUGS = [
     ),
     Bug(
         "a remove that doesn't wait for an earlier owner's leases",
-        "src/meta/ownership/views.cc",
-        "Time last_lease = began_;",
-        "Time last_lease = began_ - kLeaseWait;",
+        "src/meta/views/closings.cc",
+        "closing.servers_out + kLeaseWait",
+        "closing.servers_out",
     ),
     Bug(
         "a new owner that takes a silent node to hold nothing",
         "src/meta/index/catalog.cc",
-        "if (!index().Knows(node.id)) Count(node.id, survey_.unknown);",
-        "",
+        "attached(node.id) || index().Knows(node.id)",
+        "true",
     ),
     Bug(
         "a new owner that overlooks a copy reported during its retirement",
@@ -159,15 +159,15 @@ BUGS = [
     ),
     Bug(
         "a view that is retired while a member's lease runs",
-        "src/meta/ownership/views.cc",
-        "leaves_any ? last_lease + kLeaseWait : kLongAgo",
-        "kLongAgo",
+        "src/meta/views/closings.cc",
+        "std::ranges::binary_search(old.leavers, run)",
+        "run == kNameless",
     ),
     Bug(
         "a remove that doesn't wait for relays",
         "src/meta/index/catalog.cc",
-        "unheard.leased |= tenure_.views().PlaceOf(copy.node) == Views::kMember;",
-        "",
+        "tenure_.places().PlaceOf(copy.node) == Places::kMember",
+        "false",
     ),
     Bug(
         "an unguarded ledger write",
@@ -220,9 +220,9 @@ BUGS = [
     ),
     Bug(
         "a new pool that doesn't wait for the old one's leases",
-        "src/meta/log/log_state.cc",
-        "if (generation.waits()) log.head.add_views()",
-        "if (false) log.head.add_views()",
+        "src/meta/views/closings.cc",
+        "if (view.servers.empty()) return now >= closing.superseded + kLeaseWait;",
+        "if (view.servers.empty()) return true;",
     ),
     Bug(
         "a commit that is counted although its node's stream has closed since",
@@ -297,8 +297,8 @@ BUGS = [
     Bug(
         "an absent holder: a change goes on without a member whose lease may be renewed",
         "src/meta/index/catalog.cc",
-        "unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;",
-        "unheard.leased |= services_.loop.Now() < SilentAt(services_.roster[node]);",
+        "unheard.leased |= place == Places::kMember;",
+        "unheard.leased |= services_.loop.Now() < SilentAt(info);",
     ),
     Bug(
         "an early acknowledgement, although the replicas were never there at one time",
@@ -368,9 +368,9 @@ BUGS = [
     ),
     Bug(
         "a twin: an earlier run is struck off as soon as another answers at its address",
-        "src/meta/ownership/views.cc",
-        "roster[node].farewell == NodeInfo::kLeftDisks && ",
-        "",
+        "src/meta/views/keeper.cc",
+        "run->ended() && successor != nullptr",
+        "successor != nullptr",
     ),
     Bug(
         "a lost object: a run is forgotten though another server hears it",
@@ -380,27 +380,27 @@ BUGS = [
     ),
     Bug(
         "a lost object: a crash loop crowds an absent node out of the log",
-        "src/meta/ownership/views.cc",
-        "const bool crowded = 2 *",
-        "const bool crowded = 0 *",
+        "src/meta/views/keeper.cc",
+        "2 * CountAbsent(*log) > MostAbsent(*log)",
+        "false",
     ),
     Bug(
         "recover: a node below the floor is proved",
         "src/meta/recovery/proof.cc",
-        "wire::StampOf(shard.synced()) >= *floor",
+        "roll.leased_under() >= last_mark->floor()",
         "true",
     ),
     Bug(
         "recover: a roll is full though a member is missing",
         "src/meta/recovery/proof.cc",
-        "missing != 0U ||",
-        "",
+        "proof.members_missing == 0",
+        "true",
     ),
     Bug(
         "recover: one of two histories proves its nodes",
         "src/meta/recovery/proof.cc",
-        "if (proof.two_histories) {",
-        "if (false) {",
+        "if (proof.two_histories) return proof;",
+        "",
     ),
     Bug(
         "recover: a latecomer below the floors enters",
@@ -428,9 +428,9 @@ BUGS = [
     ),
     Bug(
         "a twin: other servers name a node by its address alone",
-        "src/meta/roster.cc",
-        "StableHash(address) ^ run",
-        "StableHash(address)",
+        "src/meta/views/view_log.cc",
+        "StableHash(address) ^ incarnation",
+        "StableHash(address) ^ (incarnation & 0)",
     ),
     DOUBLE_SHED,
     LOST_OBJECT,
@@ -497,7 +497,7 @@ BUGS = [
     ),
     Bug(
         "room: the pool forgets that it has had disks",
-        "src/meta/ownership/membership.cc",
+        "src/meta/ownership/map_amendments.cc",
         "next.set_has_had_disks(has_had_disks());",
         "",
     ),
@@ -646,8 +646,8 @@ BUGS = [
     Bug(
         "a spare that a node brings along to a new owner",
         "src/node/control/owner_links.cc",
-        "store_.KeepSpares(shards);",
-        "",
+        "store_.KeepSpares(orphans);",
+        "{}",
     ),
     Bug(
         "a spare that outlasts its owner's ownership",
@@ -845,13 +845,13 @@ BUGS = [
     Bug(
         "the log: a new owner does not check the nodes' marks",
         "src/meta/ownership/tenure.cc",
-        "if (log.Contains(report.mark())) continue;",
+        "if (log.Has(report.mark().position())) continue;",
         "if (true) continue;",
     ),
     Bug(
         "the log: a mark that comes late is not checked",
         "src/meta/ownership/tenure.cc",
-        "log_.draft().Contains(report.mark())",
+        "log_.draft().Has(report.mark().position())",
         "true",
     ),
     Bug(
@@ -862,15 +862,15 @@ BUGS = [
     ),
     Bug(
         "the log: a tombstone does not raise the floor",
-        "src/meta/log/tombstones.cc",
-        "log.RaiseFloor(wire::StampOf(absence.left()));",
-        "(void)absence;",
+        "src/meta/index/catalog.cc",
+        "if (unheard.above_floor) services_.grants.WantFloor();",
+        "unheard.above_floor = false;",
     ),
     Bug(
         "the log: a node is synced before the tombstones are loaded",
         "src/meta/ownership/attachments.cc",
-        "return tombstones_.loaded() ||",
-        "return true ||",
+        "tombstones_.loaded() || needs_no_tombstones",
+        "true || needs_no_tombstones",
     ),
     Bug(
         "the log: a node that is not on the roster keeps its replicas",
@@ -881,8 +881,8 @@ BUGS = [
     Bug(
         "the log: a standby that it does not name takes over warm",
         "src/meta/ownership/tenure.cc",
-        "if (index->own) return true;",
-        "if (last_term != 0) return true;",
+        "log.head.standby() == services_.membership.id()",
+        "true",
     ),
     Bug(
         "the log: a put does not wait for the standby",
@@ -982,19 +982,19 @@ BUGS = [
     ),
     Bug(
         "leases: a view closes with one member too few",
-        "src/meta/ownership/views.cc",
-        "moved + view.gone() >=",
-        "moved + view.gone() + 1 >=",
+        "src/meta/views/closings.cc",
+        "old.view.VotersToClose()",
+        "old.view.VotersToClose() - 1",
     ),
     Bug(
-        "leases: a view closes once one of its two servers has left it",
-        "src/meta/ownership/views.cc",
-        "std::ranges::all_of(view.servers(),",
-        "std::ranges::any_of(view.servers(),",
+        "leases: a view closes once one of its servers has left it",
+        "src/meta/views/closings.cc",
+        "if (unheard.empty()) return others_done;",
+        "if (unheard.size() < view.servers.size()) return others_done;",
     ),
     Bug(
         "leases: a view is retired while its last renewal runs",
-        "src/meta/ownership/views.cc",
+        "src/meta/views/closings.cc",
         "closing.closed + kRenewalWait",
         "closing.closed",
     ),
@@ -1055,8 +1055,8 @@ BUGS = [
     Bug(
         "a node whose large packets are lost counts as silent",
         "src/meta/roster.cc",
-        "if (!Hears(node, now)) continue;",
-        "if (!Hears(node, now) || node.loses_large_packets()) continue;",
+        "if (Hears(node, now)) heard.push_back(node.name_hash);",
+        "if (Hears(node, now) && !node.loses_large_packets()) heard.push_back(node.name_hash);",
     ),
     Bug(
         "expiry: a ttl begins before the commit",
@@ -1109,8 +1109,8 @@ BUGS = [
     Bug(
         "clear: it does not wait for a node that may hold any key",
         "src/meta/index/clears.cc",
-        "catalog_.UnheardOf(nullptr).leased ?",
-        "false ?",
+        "catalog_.UnheardForChange(nullptr).leased",
+        "false",
     ),
     Bug(
         "clear: it passes over a put that is under way",
@@ -1157,8 +1157,8 @@ BUGS = [
     Bug(
         "disks: a label older than the checkpoint is believed",
         "src/meta/ownership/attachments.cc",
-        "attachment.from_disk ? log_.draft().oldest_label() :",
-        "",
+        "log.oldest_label()",
+        "log.base()",
     ),
     Bug(
         "disks: the checkpoint passes a drive that is left out",
@@ -1193,8 +1193,8 @@ BUGS = [
     Bug(
         "disks: a first checkpoint vouches for forgotten nodes",
         "src/meta/ownership/checkpoints.cc",
-        "std::max(At(ended_at_), struck)",
-        "std::max(At(ended_at_), std::min(struck, Stamp()))",
+        "places_.strangers_left()",
+        "Stamp()",
     ),
     Bug(
         "disks: a clone accounts for its original",
@@ -1362,8 +1362,8 @@ BUGS = [
     Bug(
         "an owner says that the ledger is lost, though its renewals land",
         "src/meta/ownership/membership.cc",
-        "std::max(last_poll_, last_renewal)",
-        "std::min(last_poll_, last_renewal)",
+        "std::max(watches_.last_poll(), last_renewal)",
+        "std::min(watches_.last_poll(), last_renewal)",
     ),
     Bug(
         "restarts: what was being read is forgotten",
@@ -1448,5 +1448,47 @@ BUGS = [
         "src/node/node.cc",
         "store_.stats().disk_replicas > 0 || has_held",
         "false",
+    ),
+    Bug(
+        "places: a node that an earlier owner has synced is passed by",
+        "src/meta/ownership/places.cc",
+        "record.stay <= inherited_stays_",
+        "false",
+    ),
+    Bug(
+        "places: a node that this owner has synced since its return is passed by",
+        "src/meta/ownership/places.cc",
+        "record.stay == attachments_[node].synced_in",
+        "false",
+    ),
+    Bug(
+        "places: a node that is back only at other servers holds changes up",
+        "src/meta/ownership/places.cc",
+        "record.as_nameless && record.absent_since == 0",
+        "true",
+    ),
+    Bug(
+        "places: tombstones end for a node that the base has not passed",
+        "src/meta/ownership/places.cc",
+        "AboveLastSyncOf(granted) <= log.base()",
+        "granted != kNever",
+    ),
+    Bug(
+        "the log: a node drops a version for a put whose tombstone never lands",
+        "src/meta/ownership/tenure.cc",
+        "!(report.current() || report.empty())",
+        "false",
+    ),
+    Bug(
+        "a missing repair: an entry that has lost a copy is on no list",
+        "src/meta/index/catalog.cc",
+        "SetUnsettled(entry, true)",
+        "void()",
+    ),
+    Bug(
+        "a spare that outlasts its owner for ever",
+        "src/node/control/owner_links.cc",
+        "store_.KeepSpares({shards.begin(), shards.end()});",
+        "(void)shards;",
     ),
 ]
