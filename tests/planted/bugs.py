@@ -646,8 +646,8 @@ BUGS = [
     Bug(
         "a spare that a node brings along to a new owner",
         "src/node/control/owner_links.cc",
-        "store_.KeepSpares(orphans);",
-        "{}",
+        "silent && !orphans.empty()",
+        "silent && false",
     ),
     Bug(
         "a spare that outlasts its owner's ownership",

@@ -214,6 +214,7 @@ bool Catalog::IsThereToRemove(const Entry& entry) const {
 // An absent node has been silent for a lease already. But it may be back, and still looking for this server.
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;
+  if (tenure_.places().IsForgotten(node.id)) return kLongAgo;
   if (index().Knows(node.id) && SuccessorIsListing(node)) return services_.loop.Now() + kLease;
   if (tenure_.places().PlaceOf(node.id) == Places::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);

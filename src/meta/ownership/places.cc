@@ -4,6 +4,14 @@
 #include <utility>
 
 namespace rangewell::meta {
+namespace {
+
+bool HasForgotten(const ViewLog* views, RunHash hash) {
+  const ViewLog::Run* run = views != nullptr ? views->Find(hash) : nullptr;
+  return run != nullptr && run->forgotten;
+}
+
+}  // namespace
 
 void Places::Begin() {
   began_ = services_.loop.Now();
@@ -53,6 +61,19 @@ Places::Place Places::NamelessBy(const LogState& log) const {
   const Record& record = services_.grants.nameless();
   if (record.place == Grants::kMember) return kMember;
   return record.absent_since > log.head.passed() ? kAbsent : kStranger;
+}
+
+bool Places::IsWelcome(NodeId node) const {
+  return PlaceBy(log_.draft(), node) != kStranger && !IsForgotten(node);
+}
+
+bool Places::WelcomesNameless() const {
+  return NamelessBy(log_.draft()) != kStranger && !HasForgotten(services_.grants.counted(), kNameless);
+}
+
+bool Places::IsForgotten(NodeId node) const {
+  return attachments_.StateOf(node) < Attachment::kReported && services_.grants.RecordOf(node).stay == 0 &&
+         HasForgotten(services_.grants.counted(), services_.roster[node].name_hash);
 }
 
 bool Places::HasResigned(NodeId node) const { return PlaceOf(node) == kAbsent && RecordOf(node).resigned; }

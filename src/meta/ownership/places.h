@@ -33,8 +33,10 @@ class Places {
   // Of the nodes of earlier generations, which no log names.
   Place place_of_nameless() const { return NamelessBy(log_.counted()); }
   // These two go by the draft, which may be about to end a node's tombstones.
-  bool IsWelcome(NodeId node) const { return PlaceBy(log_.draft(), node) != kStranger; }
-  bool WelcomesNameless() const { return NamelessBy(log_.draft()) != kStranger; }
+  bool IsWelcome(NodeId node) const;
+  bool WelcomesNameless() const;
+  // It is absent until the floor has passed it, but nothing waits for it, and it is not welcome.
+  bool IsForgotten(NodeId node) const;
   // No change may pass by such an absent node yet: `recover` could not tell that it had missed one.
   bool IsAboveFloor(NodeId node) const { return RecordOf(node).absent_since > services_.grants.floor(); }
   bool NamelessAreAboveFloor() const {

@@ -13,8 +13,8 @@
 namespace rangewell::node {
 namespace {
 
-// Long enough for a takeover, which would otherwise cost two orders for each object.
-constexpr Duration kSparesOutlastOwnerFor = kTakeoverWait + 750ms;
+// Spares outlast their owner by a takeover, which would otherwise cost two orders for each object.
+constexpr Duration kTakeoverSlack = 750ms;
 constexpr Duration kAwaitPartingFor = 250ms;
 
 void CountUnreadDrives(Store& store, size_t missing, wire::NodeHeartbeat& heartbeat) {
@@ -153,9 +153,9 @@ void OwnerLinks::Closed(Link& link) {
   NoteReach(link, /*unreachable=*/false);
   const std::set<uint32_t> orphans = shards_.StreamClosed(link.number);
   Detach(orphans);
-  // An heir has had that time already.
-  if (loop_.Now() >= Time(Duration(link.heartbeat.node_clock_ns())) + kSilenceLimit)
-    store_.KeepSpares(orphans);
+  const bool silent = loop_.Now() >= Time(Duration(link.heartbeat.node_clock_ns())) + kSilenceLimit;
+  if (silent && !orphans.empty())
+    spares_timer_->Set(loop_.Now() + kTakeoverSlack, [this] { EndSparesWithoutOwners(); });
 }
 
 void OwnerLinks::BeatIn(Duration pause) {
@@ -422,7 +422,7 @@ void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
   for (Link& link : links_.all()) link.inventory.Cancel(shards);
   orders_.CancelRepairs(shards);
   if (!spares_timer_->pending())
-    spares_timer_->Set(loop_.Now() + kSparesOutlastOwnerFor, [this] { EndSparesWithoutOwners(); });
+    spares_timer_->Set(loop_.Now() + kTakeoverWait + kTakeoverSlack, [this] { EndSparesWithoutOwners(); });
 }
 
 // Nobody would choose another keeper for them.

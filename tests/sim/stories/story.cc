@@ -107,6 +107,7 @@ void Story::MakeAbsentAndUnknown(Program& node) {
 }
 
 void Story::UntilAbsent(const Program& node) {
+  const Instant silent_for_a_lease = sim->now() + kSilenceLimit + kLease;
   const auto is_there = [&](const auto& run) {
     return !run.second.absent() && run.second.name.address() == node.address;
   };
@@ -114,7 +115,7 @@ void Story::UntilAbsent(const Program& node) {
     return Views().views().size() == 1 && AbsentRuns() > 0 &&
            std::ranges::none_of(Views().roster(), is_there);
   });
-  sim->RunFor(2s);  // It has then also been silent for a lease.
+  sim->RunFor(std::max<Duration>(2s, silent_for_a_lease - sim->now()));
 }
 
 Program& Story::PutOnAbsentNode(const std::string& key) {

@@ -63,7 +63,7 @@ TEST_P(WhatChanged, ATakeoverKeepsItsKeepers) {
 // The holder is in the view again, since another server hears it. But only its owner could make it serve.
 TEST_P(WhatChanged, ANodeThatIsBackOnlyAtOtherServersHoldsUpNoRemoveAndBringsNothingBack) {
   Begin({.shards = 1});
-  Put("k", /*replicas=*/1);
+  Put("k");
   EXPECT_CODE(Read("k", 1), kOk);
   Program& holder = *Holders("k").at(0);
   Program& owner = Owner("k");
