@@ -1,6 +1,7 @@
 # One view for the pool
 
-This is a design to build from. It has run only in the model, `tests/model/membership`. What the model lacks is marked **(not modelled)**.
+This was designed in the model, `tests/model/membership`, and then built. What the model lacks is marked **(not modelled)**. [As built](#as-built) has where the product departs from the design,
+and [Where it stands](#where-it-stands) has the figures and the next steps. "Today" is `63604b1b`, which had views in each shard. [The manual](../docs/metadata.md) describes the result.
 
 ```sh
 make test-model
@@ -180,7 +181,8 @@ The map then keeps one floor for latecomers, and not one for each shard. Two his
 | --- | --- |
 | `rangewell/watched/views` | New. The view log's generation, position, history, and the number of its snapshot. Each renewal reads it already |
 | `rangewell/views/delta/NUMBER` | New, and written in one transaction with that. Runs that join, with their names; runs that leave, are released or forgotten; the servers, if changed; the views that are retired; the floor. Each cell has a checksum, and a damaged one halts the pool |
-| `rangewell/views/snapshot/NUMBER` | New. The whole state, in parts, after every 256 entries. The sweeper deletes what is older. A server that finds a delta gone reads the snapshot |
+| `rangewell/views/snapshot/NUMBER/TERM/PART` | New. The whole state, in parts, after every 256 entries. The sweeper deletes what is older. A server that finds a delta gone reads the snapshot |
+| `PoolMap` | Gains `has_view_log`, which tells a log that is lost from one that has yet to be begun |
 | `LogHead` | Gains `standby`, `passed` and `converted_in`. `views`, `absences`, `floor` and `unnamed_from` are no longer changed |
 | `kept::Control` | Gains the pool's mark, `stay`, `given_up` and `leased_under`. A label needs only the mark |
 | `kept::Shard` | Gains `current`, which a label never has. Its mark shrinks to a position |
@@ -189,33 +191,66 @@ Labels, checkpoints, named drives and tombstones do not change. `on_roster_since
 
 **The migration** needs no `recover` and no new generation. All servers and nodes stop, and start again with the new release. The control stream's version keeps old ones out.
 
-1. A keeper that finds heads but no view log reads every head. Entry 1 has one view with no servers, whose members are those of all the heads' views. Every run in any absence is absent, and so are the nameless if any head has them. `on_roster_since` is 0 for all.
+1. A keeper that finds no view log waits until no member is of an earlier release, and reads every head. Entry 1 has one view with no servers, whose members are those of all the heads' views. Every run in any absence is absent, and so are the nameless if any head has them. `on_roster_since` is 0 for all.
 2. An owner's first entry sets `converted_in` to its epoch, and leaves the old views and absences as they are. Its `standby` is none, so this takeover is cold.
 3. A node's old state reads as no stay, and no shard current.
 4. The shards' old rosters may differ, as after half a `forget`. So a node whose `synced` is from before `converted_in` is also judged by that head's old roster, as today. The old lists go when the base passes that epoch.
 
-## An order of steps
+## As built
 
-Each is safe by itself, since until the fourth the old rules still hold, and the new ones can only make a node or a change wait.
+It went straight to the final form. Building it in four steps, with both kinds of view for a time, was planned and dropped. The simulated pool served at the first build, and about 45 of its 800 stories failed.
 
-| Step | What | Shows |
+| Part | In `src/meta` |
+| --- | --- |
+| The log's state and its deltas, with no I/O; its cells; reading it | `views/view_log`, `view_cells`, `view_reader` |
+| What the next entry says; when a view has run out; writing | `views/proposal`, `closings`, `keeper` |
+| The renewals' lists | `ownership/gossip`, `watches` |
+| Settling, counting, doubts and grants; polls | `views/grants`, `polls` |
+| What the views mean for one shard | `ownership/places` |
+| An earlier release's ledger | `views/migration`, `log/earlier_formats` |
+
+### The log and its keeper
+
+| The design | The product | Why |
 | --- | --- | --- |
-| 1 | The view log, its keeper, and the renewals' lists. Nothing depends on it | In the simulator, that its members come to equal each shard's |
-| 2 | `LogHead.standby`, written beside the view's. Warm takeovers go by it | |
-| 3 | Stays, the one lease, the pool's mark, doubts and the new polls. A node needs both its leases, and a change waits for both kinds of member | Every story and seed passes with both |
-| 4 | Delete the shards' views, leases, polls, absences and floors. `recover` goes by the pool's mark. Add the migration | The counts above |
-| 5 | A node sends a heartbeat each second to two servers, and to the rest only every few seconds or with news. No safety rule depends on which server answers, but the limits of silence must follow **(not modelled)** | Idle messages near 4N |
+| Entries count from 1 in each generation | From the generation's number times 2^32, as epochs do | Stays and marks then only rise |
+| A keeper has one term | It takes a new one whenever it tries a number again | Otherwise a write whose answer was lost, and a ledger that went back, could give two entries one position |
+| The deltas are a second read, which may lag | A poll has the map and the log to its end, or fails whole | `JoinLoadsViews` then needs no code, and the map and the views are always of one instant |
+| A server that cannot read the deltas stops renewing | The keeper fences it after 4 s | If every server's reads were slow, all would stop. Story: `AServerThatRenewsButReadsNoEntryIsExpelledSoThatNodesCanJoin` |
+| One entry a second | Sixteen at once, and then two a second. A server with news polls faster for 0.4 s, at 200 polls a second for the whole pool | A node's restart takes two entries, and used to take milliseconds |
+| A new keeper starts its timers again | Every server runs them. The keeper is the oldest member that has gathered its nodes | A keeper's death then holds up no retirement |
+| Any confirmed keeper writes | Not until a node has come to it | A server alone on an old ledger retired every member, and said *miss* at once when a new node came: `ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessThanALease` |
+| `forget` raises the floor | The run is flagged, and leaves the roster when the floor passes it. Any server writes that entry | The raised floor cost an earlier sleeper its proof, which `AnEarlierSleeperKeepsItsObjectsIfTheLedgerLosesAForget` forbids. In the model as `ForgetRaisesFloor` 220 |
+| No `on_roster_since` while the roster has the nameless, and so no `forget` then | It is always set, and spares only a node that has had no stay in this generation | The nameless stay until `forget absent`. `NamelessOnlyIfNew` 320 |
+| A stranger drops everything | Only if an operator gave it up. One that [lapsed by time](new-runs.md#a-run-that-returns-after-it-has-lapsed) stays out whole | The log keeps the last 4,096 runs that were given up, and one bit |
+| Only a later mark counts towards closing | So does a voter that has ended, is forgotten, or has a successor at its address | See below |
+| A renewal has no checksum | It has one | A flipped bit in `has` or `leased` could retire a view early |
+| The roll call asks the servers that a node's views name | A leased node lists the servers that it knows | No node is sent a view |
 
-Steps 3 and 4 can land together, if no release comes between them. Four people can work at once, after the first has written the messages and the header of `view_log`:
+**Successors and closing went back and forth.** The rule was taken out, since a clone at a voter's address then ends the wait for originals that a server still polls. That made a power cut with one dead meta server need `rangewell forget`, which the released guarantees say it does not.
+So it is back, with that assumption stated. The model has it as `SuccessorsClose`, and has no clones. `OneStillEndsTheWaitForOriginalsThatAServerPollsBeyondAPartition` shows the harm.
 
-| Who | Files | In the model |
+**Two things got better by themselves.** A takeover no longer costs a sleeper its proof, since marks of the one log can be compared where stamps of two epochs could not. And a fork is noticed through 1,024 keepers' terms, where it was 272 takeovers.
+
+**A guess that was wrong:** that `src/` would end shorter. It has 2,600 lines more, of 68,500. The shards' views, absences and polls were about 900 lines. The log, its keeper and the migration are about 1,400, and splitting four large files by job added most of the rest.
+
+**An idle pool asks as much of etcd as before:** each second, each server makes four renewals and four polls, and each poll has a second call for the ledger's identity. etcd took 0.9 of a core under `fleet` with both designs.
+The cost is in the calls, and not in the bytes. Polling half as often would save about a quarter of the calls, but would add up to 250 ms to every takeover, so it was not built. A watch would end the polls, but needs another proof of the ledger's identity.
+
+## Where it stands
+
+`rangewell-bench fleet --rate 25000 --seconds 30 --seed N`, on 32 quiet AMD EPYC cores, in turns. It has 600 nodes and 16 meta servers, and six nodes and a server are killed at 15 s. No read was wrong or late.
+
+| Seeds 81, 82 and 83 | Views in each shard (`57717432`) | One view, with no other change but passes over one node's entries |
 | --- | --- | --- |
-| The log | New in `meta/views/`: `view_log`, with the state and its deltas and no I/O; `view_reader`; `keeper`. The renewal in `ownership/membership` and `gossip`. `log/ledger_keys` and the sweeper | `keeper.cpp`, `server.cpp` |
-| Leases | New in `meta/views/`: `grants`, with settling, counting and doubts. `ownership/polls`, and the heartbeat in `meta/server`. All of `node/control`, and `kept.proto` | `leases.cpp`, `polls.cpp`, `node.cpp` |
-| Owners | `ownership/tenure`, `attachments` and `standby_choice`; `log/log_state` and `tombstones`; what `index/` asks of the views. It deletes `views`, `absences` and `announcer`'s views | `owner.cpp` |
-| Recovery and tests | `recover`, the migration and its fixtures, `forget`, `status`, the simulator's checker and its count of messages | `recovery.cpp`, `drills.cpp` |
+| Reads that failed | 43.6%, 42.7%, 41.3% | 6.5%, 3.9%, 3.2% |
+| Puts that failed | 39%, 37%, 36% | 5.5%, 2.8%, 1.9% |
+| Failed reads in the two seconds after the kills | 27,225, 27,006, 18,804 | 13, 18, 67 |
+| Seconds in which over 1% failed | All 15, until the run ended | 8, 5, 5 |
+| The meta servers' most bytes in a second, where 21 to 24 MB is usual | 315, 322, 303 MB | 96, 113, 104 MB |
+| The nodes' cores | 15.2, 14.9, 14.7 | 10.7, 10.2, 10.1 |
 
-With three, the first also takes the last row.
+So the deaths now cost next to nothing, and what was left began with the takeover, 2 s later. Its bytes were lookups, at 30 to 73 MB a second with no more messages, which fits the canvass. And the map was fetched up to 11,000 times in one second.
 
 ## Runs
 
