@@ -141,7 +141,8 @@ wire::MemberRenewal Membership::Describe(size_t nodes) {
   const Watch* keeper = watches_.keeper() != id_ ? watches_.Find(watches_.keeper()) : nullptr;
   DescribeHearing(roster_, views_.latest().get(), keeper != nullptr ? &keeper->renewal : nullptr, renewal);
   hooks_.describe(renewal);
-  if (unproven()) renewal.clear_acts();
+  // So that it is not the keeper. Its ledger may be an old one, or it may only be able to write.
+  if (unproven() || loop_.Now() > views_.current_at() + kTakeoverWait) renewal.clear_acts();
   return renewal;
 }
 
@@ -354,7 +355,7 @@ void Membership::Adopt(wire::PoolMap map) {
 void Membership::FenceLaggards() {
   if (!confirmed() || leaving_ || cut_off() || !steadiness_.Calm(loop_.Now())) return;
   for (const auto& [member, watch] : watches_.all()) {
-    const bool behind = watch.behind_for >= kLongestElection && watches_.keeper() == id_;
+    const bool behind = watch.behind_for >= kLongestElection;
     if (!watch.flaps && !behind) continue;
     ledger::Transaction fence{.writes = {{keys::Membership(member)}}, .urgent = true};
     if (!behind) fence.guards.push_back({keys::Renewal(member), watch.cell});
