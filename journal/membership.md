@@ -216,7 +216,7 @@ It went straight to the final form. Building it in four steps, with both kinds o
 | Entries count from 1 in each generation | From the generation's number times 2^32, as epochs do | Stays and marks then only rise |
 | A keeper has one term | It takes a new one whenever it tries a number again | Otherwise a write whose answer was lost, and a ledger that went back, could give two entries one position |
 | The deltas are a second read, which may lag | A poll has the map and the log to its end, or fails whole | `JoinLoadsViews` then needs no code, and the map and the views are always of one instant |
-| A server that cannot read the deltas stops renewing | The keeper fences it after 4 s | If every server's reads were slow, all would stop. Story: `AServerThatRenewsButReadsNoEntryIsExpelledSoThatNodesCanJoin` |
+| A server that cannot read the deltas stops renewing | Any other fences it after 4 s, and it is not the keeper meanwhile | If every server's reads were slow, all would stop. At first only the keeper fenced, and could be the one that was stuck. Story: `AServerThatRenewsButReadsNoEntryIsExpelledSoThatNodesCanJoin` |
 | One entry a second | Sixteen at once, and then two a second. A server with news polls faster for 0.4 s, at 200 polls a second for the whole pool | A node's restart takes two entries, and used to take milliseconds |
 | A new keeper starts its timers again | Every server runs them. The keeper is the oldest member that has gathered its nodes | A keeper's death then holds up no retirement |
 | Any confirmed keeper writes | Not until a node has come to it | A server alone on an old ledger retired every member, and said *miss* at once when a new node came: `ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessThanALease` |
@@ -224,6 +224,7 @@ It went straight to the final form. Building it in four steps, with both kinds o
 | No `on_roster_since` while the roster has the nameless, and so no `forget` then | It is always set, and spares only a node that has had no stay in this generation | The nameless stay until `forget absent`. `NamelessOnlyIfNew` 320 |
 | A stranger drops everything | Only if an operator gave it up. One that [lapsed by time](new-runs.md#a-run-that-returns-after-it-has-lapsed) stays out whole | The log keeps the last 4,096 runs that were given up, and one bit |
 | Only a later mark counts towards closing | So does a voter that has ended, is forgotten, or has a successor at its address | See below |
+| In the model a server that `recover` has fenced does not gather its nodes again | It gathers them for 2 s, and not for 4 | The first lease now takes several trips to the ledger. With 4 s and a slow ledger, leases lapsed in 5 of the 120 runs of `WipeInAnOutage`, and now in none |
 | A renewal has no checksum | It has one | A flipped bit in `has` or `leased` could retire a view early |
 | The roll call asks the servers that a node's views name | A leased node lists the servers that it knows | No node is sent a view |
 

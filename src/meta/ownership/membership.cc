@@ -242,6 +242,12 @@ void Membership::AfterNextPoll(std::function<void(bool)> done) {
 void Membership::Polled(const Poll& poll, const ledger::Page& page, const StoredMap& stored,
                         ViewReader::Found views) {
   knock_ = stored.knock;
+  // `recover` has fenced it, and the last leases by poll are running out. Its nodes have been telling it
+  // their generations all along, so it needs only a heartbeat of each in the new one.
+  const bool recovered = !halt_.finding().empty() && !map_.shards().empty() && stored.map &&
+                         stored.map->generation().number() == halt_.until();
+  const Time listening_since =
+      recovered ? std::max(listening_since_, loop_.Now() - kGatherNodesFor / 2) : loop_.Now();
   std::string fault = stored.FaultFor(pool_id_);
   const bool is_own = stored.map && stored.map->pool_id() == pool_id_;
   // A restored etcd may in time look like the original again.
@@ -250,7 +256,7 @@ void Membership::Polled(const Poll& poll, const ledger::Page& page, const Stored
   if (std::exchange(halt_told_, halt_.why()) != halt_.why()) {
     halted() ? spdlog::error(WhyHalted()) : spdlog::info("the pool is no longer halted");
     if (halted()) confirmed_until_ = std::min(confirmed_until_, loop_.Now());
-    listening_since_ = loop_.Now();
+    listening_since_ = listening_since;
     only_dozed_ = false;
     hooks_.on_change();
   }

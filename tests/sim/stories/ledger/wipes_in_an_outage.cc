@@ -32,7 +32,7 @@ class WipeInAnOutage : public LostLedger {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, WipeInAnOutage, testing::Range(1, 5), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, WipeInAnOutage, testing::Range(1, 61), testing::PrintToStringParamName());
 
 TEST_P(WipeInAnOutage, EndsNoLeaseIfTheMetaServersHaveRunThroughIt) {
   ExpectLeasesToProve(/*first_server_restarts=*/false);
