@@ -265,8 +265,9 @@ std::vector<Usage> Store::TakeUsage(bool all) {
   for (const Usage& relay : usage) CountHits(relay.key, relay.version, relay.reads);
   if (all) pages_since_report_ = 0;
   report_due_ = false;
-  const Time now = hooks_.now();
-  const std::vector<Version> versions = std::exchange(unreported_, {});
+  const std::vector<Version> versions =
+      all ? std::exchange(unreported_, {}) : std::vector(often_read_.begin(), often_read_.end());
+  often_read_.clear();
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
     Replica* replica = FindPublished(versions[i]);
@@ -274,7 +275,7 @@ std::vector<Usage> Store::TakeUsage(bool all) {
     if (disk_) disk_->tier().NoteUse(*replica);  // A read in memory leaves that until now.
     CountHits(replica->key(), versions[i], replica->unreported_reads);
     usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),
-                     replica->replica_set, replica->RecentReads(now) >= kFrequentFromReads});
+                     replica->replica_set});
   }
   stats_.memory_hits = std::max(stats_.memory_hits, hits_ - std::min(hits_, stats_.disk_hits));
   return usage;

@@ -51,7 +51,6 @@ struct Usage {
   Version version;
   uint32_t reads = 0;
   ReplicaSet replica_set = {};  // A relay knows none.
-  bool frequent = true;         // Or it is a relay's. Its other holders should soon hear of it.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'

@@ -46,28 +46,27 @@ void ObjectReports::SendFrequentUsesSoon() {
 void ObjectReports::SendUses(Uses which) {
   uses_timer_->Cancel();
   const Time now = loop_.Now();
+  std::map<uint64_t, wire::Message> reports;
   const Link* detour = nullptr;
   for (const Link& link : links_.all()) {
     if (which == Uses::kAsk && !shards_.ShardsOf(link.number).empty()) {
-      unsent_uses_[link.number].set_id(1);
-      unsent_uses_[link.number].mutable_uses();
+      reports[link.number].set_id(1);
+      reports[link.number].mutable_uses();
     }
     if (link.InTouch(now)) detour = &link;
   }
-  std::set<uint64_t> urgent;
   const auto add = [&](const Link& link, const Usage& usage, Incarnation holder) {
-    wire::Message& report = unsent_uses_[link.number];
+    wire::Message& report = reports[link.number];
     wire::Uses::Use& use = *report.mutable_uses()->add_uses();
     use.set_key(usage.key);
     wire::SetVersion(use.mutable_version(), usage.version);
     use.set_reads(usage.reads);
     use.set_for_holder(holder);
-    if (usage.frequent) urgent.insert(link.number);
     if (report.uses().uses_size() < int{kMaxItemsPerReport}) return;
     link.Send(report);
     report.mutable_uses()->Clear();
   };
-  for (const Usage& usage : store_.TakeUsage()) {
+  for (const Usage& usage : which == Uses::kFrequent ? store_.TakeFrequentUsage() : store_.TakeUsage()) {
     const Link* owner = OwnerOf(usage.key);
     if (owner != nullptr) add(*owner, usage, 0);
     if (detour == nullptr || (owner != nullptr && owner->InTouch(now))) continue;
@@ -75,11 +74,7 @@ void ObjectReports::SendUses(Uses which) {
       if (holder != incarnation_) add(*detour, usage, holder);
     }
   }
-  std::erase_if(unsent_uses_, [&](const auto& report) {
-    const bool goes = which != Uses::kFrequent || urgent.contains(report.first);
-    if (goes) links_.Find(report.first)->Send(report.second);
-    return goes;
-  });
+  for (const auto& [number, report] : reports) links_.Find(number)->Send(report);
 }
 
 void ObjectReports::TakeUses(Link& link, const wire::Uses& uses) {

@@ -24,7 +24,6 @@ class ObjectReports {
   void SendUses(Uses which);
   void SendFrequentUsesSoon();
   void TakeUses(Link& link, const wire::Uses& uses);
-  void StreamClosed(uint64_t server) { unsent_uses_.erase(server); }
 
   // `flush` sends the losses, and then a heartbeat to each server that has had any, and says to whom.
   void SweepExpired(const std::function<std::vector<Link*>()>& flush);
@@ -37,7 +36,6 @@ class ObjectReports {
   MetaLinks& links_;
   const ShardTable& shards_;
   const Incarnation& incarnation_;
-  std::map<uint64_t, wire::Message> unsent_uses_;  // By server.
   std::unique_ptr<io::Timer> uses_timer_ = loop_.NewTimer();
   std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
   Time swept_at_ = kNever;  // As in a Link, until each such heartbeat has been answered.

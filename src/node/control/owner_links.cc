@@ -149,7 +149,6 @@ void OwnerLinks::Stop(Farewell farewell) {
 
 void OwnerLinks::Closed(Link& link) {
   trimmer_.StreamClosed(link.number);
-  reports_.StreamClosed(link.number);
   NoteReach(link, /*unreachable=*/false);
   const std::set<uint32_t> orphans = shards_.StreamClosed(link.number);
   Detach(orphans);
