@@ -119,7 +119,8 @@ TEST_P(Leases, ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut) {
   sim->RunFor(1800ms);  // The answer comes just before the node would hang up.
   sim->network().Remove(held);
   const Call& remove = sim->Remove(0, "k", 30s);
-  Until([&] { return !HasLease(*holder); });
+  // Its end is no event, so waiting for one would see it late.
+  while (HasLease(*holder) && sim->now() < asked + 2 * kLease) sim->RunFor(1ms);
   EXPECT_EQ(remove.end, kForever);  // The holder has the order to drop it, but the owner cannot know that.
   EXPECT_NEAR((sim->now() - asked) / 1ms, kLease / 1ms, 450);  // Its clock drifts by up to 4%.
   EXPECT_TRUE(sim->Await(remove).yes);
