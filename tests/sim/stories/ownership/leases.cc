@@ -418,7 +418,7 @@ TEST_P(Leases, AnEarlierSleeperKeepsItsObjectsIfTheLedgerLosesAForget) {
 }
 
 // Here the holder is the one that is forgotten. On even seeds the ledger is then wiped.
-TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsOneTombstoneAndBringsNothingBack) {
+TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsAtMostOneTombstoneAndBringsNothingBack) {
   BeginWithOneReplica({.nodes = 6});
   MakeAbsent(NodeOtherThan(*holder));
   sim->Pause(*holder);
@@ -427,7 +427,9 @@ TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsOneTombstoneAndBringsNothi
   if (GetParam() <= 4) RestartMetas(), sim->RunFor(10s);
   EXPECT_CODE(Remove("k"), kOk);
   sim->RunFor(2s);
-  EXPECT_EQ(Total(&Stats::tombstones), 1);
+  // The floor has passed the holder. The tombstone is for the sleeper, if nobody knows what that has.
+  EXPECT_EQ(AbsentRuns(), 1);
+  EXPECT_EQ(Total(&Stats::tombstones), GetParam() <= 4 ? 1 : 0);
   EXPECT_EQ(AbsentRuns("k"), 1);
   if (GetParam() % 2 == 0) sim->ReplaceLedger({});
   sim->Resume(*holder);
