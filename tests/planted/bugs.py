@@ -646,8 +646,8 @@ BUGS = [
     Bug(
         "a spare that a node brings along to a new owner",
         "src/node/control/owner_links.cc",
-        "silent && !orphans.empty()",
-        "silent && false",
+        "loop_.Now() >= silent_at && !orphans.empty()",
+        "false",
     ),
     Bug(
         "a spare that outlasts its owner's ownership",

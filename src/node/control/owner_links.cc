@@ -152,9 +152,9 @@ void OwnerLinks::Closed(Link& link) {
   NoteReach(link, /*unreachable=*/false);
   const std::set<uint32_t> orphans = shards_.StreamClosed(link.number);
   Detach(orphans);
-  const bool silent = loop_.Now() >= Time(Duration(link.heartbeat.node_clock_ns())) + kSilenceLimit;
-  if (silent && !orphans.empty())
-    spares_timer_->Set(loop_.Now() + kTakeoverSlack, [this] { EndSparesWithoutOwners(); });
+  const Time silent_at = Time(Duration(link.heartbeat.node_clock_ns())) + kSilenceLimit;
+  if (loop_.Now() >= silent_at && !orphans.empty())
+    spares_timer_->Set(silent_at + kTakeoverSlack, [this] { EndSparesWithoutOwners(); });
 }
 
 void OwnerLinks::BeatIn(Duration pause) {
