@@ -15,6 +15,13 @@ using Rolls = std::vector<const RolledNode*>;
 
 uint64_t EntryOf(const RolledNode* node) { return node->roll.mark().position().index(); }
 
+// A mark from before the terms that the latest remembers proves nothing, either way.
+bool Contradicts(const wire::Position& entry, const wire::PoolMark& latest) {
+  const bool too_old =
+      std::cmp_equal(latest.history_size(), wire::kTermsInAMark) && entry.index() < latest.history(0).index();
+  return entry.index() != 0 && !too_old && !wire::Remembers(latest, entry);
+}
+
 // Stricter than a server's test, which has a ledger that nothing has yet cast doubt on.
 bool ShowTwoHistories(const Rolls& rolls, int shard) {
   const auto mark_of = [&](const RolledNode* node) -> const wire::Mark& {
@@ -58,7 +65,8 @@ bool KnowsItsPast(const RolledNode* node) {
 
 bool HasMissedNothing(const wire::NodeRoll& roll, const std::optional<wire::PoolMark>& last_mark) {
   return !roll.memory().doubted() && std::ranges::all_of(roll.shards(), &wire::NodeRoll::Shard::current) &&
-         (roll.leased() || (last_mark && roll.leased_under() >= last_mark->floor()));
+         (roll.leased() || (last_mark && wire::Remembers(*last_mark, roll.mark().position()) &&
+                            roll.leased_under() >= last_mark->floor()));
 }
 
 }  // namespace
@@ -92,7 +100,7 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
 
   const wire::PoolMark& latest = std::ranges::max(rolls, {}, EntryOf)->roll.mark();
   for (const RolledNode* node : rolls)
-    proof.two_histories |= EntryOf(node) != 0 && !wire::Remembers(latest, node->roll.mark().position());
+    proof.two_histories |= Contradicts(node->roll.mark().position(), latest);
   for (int shard = 0; std::cmp_less(shard, proof.shards); ++shard)
     proof.two_histories |= ShowTwoHistories(rolls, shard);
   proof.members_missing = CountMissing(latest, rolls);

@@ -79,6 +79,30 @@ TEST_P(StoredViewLog, AServerThatRenewsButReadsNoEntryIsExpelledSoThatNodesCanJo
   sim->ledger().ignores = nullptr;
 }
 
+// Each restart changes the keeper, and the shard moves only with two of them.
+TEST_P(StoredViewLog, ASleeperThatAnswersTheRollCostsNoOtherNodeItsProof) {
+  Begin({.metas = 20, .shards = 1});
+  Put("k", /*replicas=*/3);
+  Program& sleeper = PutOnAbsentNode("asleep");
+  for (int i = 0; i < 20; ++i) {
+    const std::string oldest = sim->Map().members(0).address();
+    Program& meta = *std::ranges::find(sim->metas(), oldest, &Program::address);
+    sim->Leave(meta);
+    Until([&] { return !meta.running(); });
+    sim->Start(meta);
+    sim->RunFor(6s);
+  }
+  sim->ReplaceLedger({});
+  Until([&] { return sim->on_call().IsNeeded(); });
+  sim->RunFor(2s);
+  sim->Resume(sleeper);
+  sim->RunFor(5s);
+  const Result<meta::RecoveryPlan> plan = sim->Recover();
+  ASSERT_TRUE(plan.ok());
+  EXPECT_LE(plan->unproved.size(), 1U) << plan->text;
+  Attend();
+}
+
 TEST_P(StoredViewLog, AnIdlePoolWritesOnlyRenewalsAndThoseListNobody) {
   Begin({.nodes = 12, .metas = 3});
   Until([&] { return Views().views().size() == 1; });
