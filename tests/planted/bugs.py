@@ -951,6 +951,12 @@ BUGS = [
         "&& MayAct()",
     ),
     Bug(
+        "leases: a server that may have left the map still grants",
+        "src/meta/views/grants.cc",
+        "&& !membership_.may_have_left()",
+        "",
+    ),
+    Bug(
         "leases: a server hides the leases that it has given",
         "src/meta/views/grants.cc",
         "renewal.add_leased(roster_[node].name_hash);",

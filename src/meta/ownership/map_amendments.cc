@@ -154,6 +154,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     if (next.stopped_size() > kMaxMembers) next.mutable_stopped()->erase(next.stopped().begin());
     NoteDeparture(next, *self);
     members.erase(self);
+    withdrew_from_ = wire::Fingerprint(map_);
     keys::Expel(id_, transaction);
   }
 }

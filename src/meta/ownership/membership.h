@@ -99,6 +99,8 @@ class Membership {
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
   bool leaving() const { return leaving_; }
+  // It has asked the ledger to take it out of the map. The others may then see that while it is confirmed.
+  bool may_have_left() const { return withdrew_from_ == wire::Fingerprint(map_); }
 
   // The groups of writes that this member has made. If the ledger shows fewer, it has lost some.
   uint64_t groups_landed() const { return groups_landed_; }
@@ -205,6 +207,7 @@ class Membership {
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to assignment.
   bool leaving_ = false;
+  std::optional<uint64_t> withdrew_from_;  // The map, by its fingerprint. That write can land on no other.
   io::Callback on_left_;
 
   wire::PoolMap map_;

@@ -198,7 +198,7 @@ void Grants::Announce(bool entries_changed) {
 
 bool Grants::MayGrant() const {
   return counted_ && latest_ == membership_.views().latest() && membership_.confirmed() && MayAct() &&
-         latest_->latest().Names(membership_.id());
+         latest_->latest().Names(membership_.id()) && !membership_.may_have_left();
 }
 
 uint64_t Grants::StayOf(const NodeInfo& node) const {

@@ -44,6 +44,7 @@ void World::Count(Server& server, int index) {
 int World::StayOf(const Server& server, int id) const {
   const Server::Group& group = server.groups[GroupOf(server)];
   if (!group.counted || !MayAct(server) || (!Confirmed(server) && On(kGrantIfConfirmed))) return 0;
+  if (server.withdrew && On(kGrantUntilLeaving)) return 0;
   const View& view = group.latest->latest();
   if (!(view.members & Bit(id)) || (!(view.servers & Bit(server.id)) && On(kGrantIfNamed))) return 0;
   const int stay = group.latest->stay[id];

@@ -18,7 +18,7 @@ const std::vector<std::string> kRuleNames = {RULES(X)};
 
 const char* RunSeed(Form form, long seed) {
   World world(form, 3 + seed % 4, 2 + seed / 4 % 3, 2 + seed / 12 % 3, seed);
-  seed % 5 ? world.RunFaults() : world.RunStory();
+  seed % 5 ? world.RunFaults() : world.RunStory(seed % 100 == 95);
   world.RunDrills();
   return world.violation;
 }

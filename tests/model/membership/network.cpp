@@ -47,7 +47,8 @@ void World::Submit(Server& server, std::function<bool(Ledger&)> apply,
 void World::Step(Server& server, const std::function<void()>& act) {
   if (!Runs(server)) return;
   if (now - server.last_ran > 1) {
-    server.only_dozed = now - server.last_ran < kLease / 2 && server.last_ran >= server.listening_since + kGatherFor;
+    server.only_dozed =
+        now - server.last_ran < kLease / 2 && server.last_ran >= server.listening_since + kGatherFor;
     server.listening_since = now, server.gathered = false;
   }
   server.last_ran = now;

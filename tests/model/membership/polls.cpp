@@ -18,7 +18,7 @@ void World::Poll(Server& server) {
     const Message& last = server.peers[seat].last;
     asked |= Hears(server, seat) && last.asks_poll && (form != kOneView || !StayOf(server, last.run));
   }
-  if (!asked || !On(kPolls)) return;
+  if (!asked || server.withdrew || !On(kPolls)) return;
   server.poll = {++unique, server.current_at};
   bool any = false;
   for (const Server::Group& group : server.groups) {

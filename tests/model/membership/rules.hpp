@@ -7,7 +7,7 @@
 #define RULES(X) \
   X(StayNumbers) X(CarryIfLeased) X(CarryOnlyIfLeased) X(RefuseGivenUpStay) X(SyncBeforeServing) X(NodeJudgesBase) \
   X(PutsNeedLease) \
-  X(GrantIfConfirmed) X(GrantIfNamed) X(GrantIfCounted) X(JoinLoadsViews) X(MarkIfSettled) X(WitnessViews) \
+  X(GrantIfConfirmed) X(GrantIfNamed) X(GrantIfCounted) X(GrantUntilLeaving) X(JoinLoadsViews) X(MarkIfSettled) X(WitnessViews) \
   X(MemberWitnesses) X(Gather) X(GatherEveryMember) X(GatherByVoucher) \
   X(DoubtStopsGrants) X(HaltAfterRead) X(ServersRemember) \
   X(AwaitEveryServer) X(AwaitServersLeases) X(AwaitExpelledLeases) X(CloseView) X(CloseQuorum) X(WaitOutRenewal) \

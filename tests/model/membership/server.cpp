@@ -74,7 +74,8 @@ void World::TakeLedger(Server& server, const Ledger& read, int sent, size_t doub
   CheckLedger(server, read, with_views ? doubts : 0);
   if (server.halted) return;
   for (int slot = 0; slot < slots && !server.map.run.empty(); ++slot)
-    if (slot != server.slot && read.renewals[slot].acts && read.renewals[slot].count != server.map.renewals[slot].count)
+    if (slot != server.slot && read.renewals[slot].acts &&
+        read.renewals[slot].count != server.map.renewals[slot].count)
       server.vouched_at = now;
   server.map = read;
   if (with_views) server.current_at = sent;
@@ -84,7 +85,8 @@ void World::TakeLedger(Server& server, const Ledger& read, int sent, size_t doub
     if (with_views) server.groups[group].latest = read.logs[group];
     Settle(server, group);
   }
-  if (!MayAct(server) && !server.gathered && (server.gathered = HasGatheredEarly(server))) ++tallies["early gathers"];
+  if (!MayAct(server) && !server.gathered && (server.gathered = HasGatheredEarly(server)))
+    ++tallies["early gathers"];
   FollowMap(server, with_views);
   AmendMap(server);
   KeepViews(server);

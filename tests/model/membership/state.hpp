@@ -175,6 +175,7 @@ struct Server {
   int id = 0, slot = 0, generation = 0, down_until = 0, paused_until = 0;
   int last_ran = kLongAgo, listening_since = 0, confirmed_until = 0;
   int vouched_at = kLongAgo;  // Another server that may act was then seen to renew.
+  bool withdrew = false;      // It has asked the ledger to take it out of the map.
   bool gathered = false, only_dozed = false;
   int current_at = kLongAgo;  // Its views were the latest then.
   bool halted = false, renewing = false, amending = false;

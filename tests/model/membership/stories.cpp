@@ -35,13 +35,29 @@ void World::ServerIsApart(int seat) {
   RemovesEnd(FirstOf(nodes[seat].objects), 40);
 }
 
+// That server takes itself out of the map, and does not hear the answer. So nobody waits for its
+// confirmation.
+void World::ServerLeaves(int seat) {
+  const int slot = Below(slots);
+  Cut(seat, kNever), Connect(slot, seat, true), Ticks(Below(3));
+  for (int each = 0; each < seats; ++each) Connect(slot, each, each == seat);
+  SAY("server %d leaves", servers[slot].id);
+  if (Confirmed(servers[slot])) servers[slot].confirmed_until = now + kConfirm;  // It has just renewed.
+  servers[slot].withdrew = true, servers[slot].tenures.clear(), ledger_cut_until[slot] = kNever;
+  ledger.run[slot] = 0, std::ranges::replace(ledger.owner, slot, -1);
+  RemovesEnd(FirstOf(nodes[seat].objects), 40);
+  KillServer(slot, now);
+}
+
 // An operator may forget the node, and a put may be on its way to it. Then the ledger may be lost.
 void World::NodeIsPassedBy(int seat) {
-  if (form == kOneView && Below(3) == 0) {  // The nameless are then on the roster, and the base may pass them.
+  if (form == kOneView &&
+      Below(3) == 0) {  // The nameless are then on the roster, and the base may pass them.
     ledger.halted = ghost_ledger_fault = true, Ticks(2), Recover(true), Ticks(25);
     Cut(seat, 0);
     for (int object = 0; object < 2 * shards; ++object, Ticks(2))
-      for (Server& server : servers) Step(server, [&] { Remove(server, object), Trim(server, object % shards); });
+      for (Server& server : servers)
+        Step(server, [&] { Remove(server, object), Trim(server, object % shards); });
   }
   Cut(seat, kNever);
   const Set before = objects_put;
@@ -59,12 +75,15 @@ void World::NodeIsPassedBy(int seat) {
   Ticks(kLease), Recover(true), Ticks(15);
 }
 
-void World::RunStory() {
+void World::RunStory(bool leaves) {
   share = Below(2) ? 4 : 2, witnesses = 1 + Below(3);
   Ticks(12);
   for (int i = 0; i < 4 * shards; ++i) Work();
   Ticks(2);
   const int seat = Below(seats), story = Below(3);
-  story == 0 ? ServerIsBehind(seat) : story == 1 ? ServerIsApart(seat) : NodeIsPassedBy(seat);
+  leaves       ? ServerLeaves(seat)
+  : story == 0 ? ServerIsBehind(seat)
+  : story == 1 ? ServerIsApart(seat)
+               : NodeIsPassedBy(seat);
   Heal();
 }

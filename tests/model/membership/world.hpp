@@ -128,8 +128,9 @@ struct World {
   void Connect(int slot, int seat, bool connected);
   void ServerIsBehind(int seat);
   void ServerIsApart(int seat);
+  void ServerLeaves(int seat);
   void NodeIsPassedBy(int seat);
-  void RunStory();
+  void RunStory(bool leaves);
 
   // drills.cpp
   bool RemovesEnd(Set objects, int ticks);

@@ -1,5 +1,6 @@
 // A node that has a lease has missed no change: not while it was absent, nor while polls renewed its lease.
 // These stories look at the nodes' leases after every event, so they see what a reader could only stumble on.
+#include "meta/log/ledger_keys.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -139,6 +140,33 @@ TEST_P(Leases, ARemoveWaitsOutALeaseThatTheLastOwnerGranted) {
   Until([&] { return !leaver.running(); });
   EXPECT_CODE(Remove("k"), kOk);
   ExpectNeverServed();
+}
+
+// It leaves the map by its own write, and loses the ledger before it hears so. It is then still confirmed.
+TEST_P(Leases, ARemoveWaitsOutTheLeasesOfAServerThatHasLeftUnawares) {
+  Begin({.shards = 1, .drift_ppm = GetParam() > 4 ? 40'000 : 0});
+  Put("k", /*replicas=*/1);
+  holder = Holders("k")[0], version = Latest("k").version, owner = &Owner("k");
+  Program& leaver = Standby("k");
+  sim->RunFor(12s + GetParam() * 250ms);
+  Read("k", 1);
+  Cut(*holder, *owner);
+  sim->RunFor(3s);
+  sim->ledger().on_commit = [&, key = meta::keys::Membership(leaver.meta->membership().id())](
+                                Place, const ledger::Transaction& transaction) {
+    if (std::ranges::count(transaction.writes, key, &ledger::Cell::key) == 0) return;
+    Cut(leaver.id(), sim->ledger().place().id);
+    for (const Program& node : sim->nodes()) {
+      if (&node != holder) Cut(node, leaver);  // Their marks would raise a doubt.
+    }
+  };
+  sim->Leave(leaver);
+  Until([&] { return sim->Map().members_size() == 1; });
+  sim->ledger().on_commit = nullptr;
+  EXPECT_CODE(Remove("k"), kOk);
+  EXPECT_FALSE(Served());
+  EXPECT_FALSE(Read("k", 1).ok());
+  sim->Kill(leaver);
 }
 
 // The seed's bits choose whether the key is removed or replaced, and whether the owner that does so, and the
