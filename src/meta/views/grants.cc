@@ -74,9 +74,10 @@ bool Grants::HasGathered() const {
   const RunHashes& members = latest_->latest().members;
   return !members.empty() && std::ranges::all_of(members, [&](RunHash run) {
     const NodeInfo* node = roster_.FindRun(run);
-    // What it reads just after a pause may have waited throughout.
+    // What it reads just after a pause may have waited throughout. But no pause is as short as a heartbeat.
     return node != nullptr && node->up() &&
-           (node->connected_at >= since || node->heartbeat_at > since + kRenewalInterval);
+           (node->connected_at + kHeartbeatInterval >= since ||
+            node->heartbeat_at > since + kRenewalInterval);
   });
 }
 
