@@ -1098,7 +1098,8 @@ BUGS = [
         "expiry: a node follows any server's clock",
         "src/node/control/owner_links.cc",
         "if (!shards_.ShardsOf(server).empty()) store_.SetClocks(shards_.ShardsOf(server), reading);",
-        "store_.SetClocks(shards_.ShardsOf(server), reading);\n    for (const Link& other : links_.all()) store_.SetClocks(shards_.ShardsOf(other.number), reading);",
+        "store_.SetClocks(shards_.ShardsOf(server), reading);\n"
+        "    for (const Link& other : links_.all()) store_.SetClocks(shards_.ShardsOf(other.number), reading);",
     ),
     Bug(
         "clear: no tombstone before the pass",
@@ -1447,7 +1448,8 @@ BUGS = [
         "disks: a node serves them before it has a pool",
         "src/node/control/owner_links.cc",
         "store_.leases().Set(shards_.lease().ends(), shards_.Current());",
-        "has_pool() ? store_.leases().Set(shards_.lease().ends(), shards_.Current())\n             : store_.leases().Set(kNever, {true});",
+        "has_pool() ? store_.leases().Set(shards_.lease().ends(), shards_.Current())\n"
+        "             : store_.leases().Set(kNever, {true});",
     ),
     Bug(
         "disks: a node that stops tells the pool not to expect them",
