@@ -1099,7 +1099,8 @@ BUGS = [
         "src/node/control/owner_links.cc",
         "if (!shards_.ShardsOf(server).empty()) store_.SetClocks(shards_.ShardsOf(server), reading);",
         "store_.SetClocks(shards_.ShardsOf(server), reading);\n"
-        "    for (const Link& other : links_.all()) store_.SetClocks(shards_.ShardsOf(other.number), reading);",
+        "    for (const Link& other : links_.all())\n"
+        "      store_.SetClocks(shards_.ShardsOf(other.number), reading);",
     ),
     Bug(
         "clear: no tombstone before the pass",
