@@ -15,10 +15,12 @@ using Rolls = std::vector<const RolledNode*>;
 
 uint64_t EntryOf(const RolledNode* node) { return node->roll.mark().position().index(); }
 
-// A mark from before the terms that the latest remembers proves nothing, either way.
-bool Contradicts(const wire::Position& entry, const wire::PoolMark& latest) {
-  const bool too_old =
-      std::cmp_equal(latest.history_size(), wire::kTermsInAMark) && entry.index() < latest.history(0).index();
+// A mark from before the terms that the latest remembers proves nothing, either way. But in one history
+// no node that is leased has such a mark.
+bool Contradicts(const wire::NodeRoll& roll, const wire::PoolMark& latest) {
+  const wire::Position& entry = roll.mark().position();
+  const bool too_old = !roll.leased() && std::cmp_equal(latest.history_size(), wire::kTermsInAMark) &&
+                       entry.index() < latest.history(0).index();
   return entry.index() != 0 && !too_old && !wire::Remembers(latest, entry);
 }
 
@@ -99,8 +101,7 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
   if (rolls.empty() || latest_known > proof.generation.number()) return proof;
 
   const wire::PoolMark& latest = std::ranges::max(rolls, {}, EntryOf)->roll.mark();
-  for (const RolledNode* node : rolls)
-    proof.two_histories |= Contradicts(node->roll.mark().position(), latest);
+  for (const RolledNode* node : rolls) proof.two_histories |= Contradicts(node->roll, latest);
   for (int shard = 0; std::cmp_less(shard, proof.shards); ++shard)
     proof.two_histories |= ShowTwoHistories(rolls, shard);
   proof.members_missing = CountMissing(latest, rolls);
