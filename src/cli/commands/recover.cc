@@ -20,6 +20,8 @@ namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr double kSecondsForNodesToEnter = 10;
+// Every server has read the new map by then. A halt that lasts needs another run, while the leases are proof.
+constexpr double kSecondsForHaltsToEnd = 5;
 
 // That of the pool which `up` started on this ledger, if there is one.
 std::string LocalAddressFor(const std::string& ledger) {
@@ -86,13 +88,16 @@ Status AwaitServing(const RecoverCommand& command, const meta::RecoveryOptions& 
   const auto client =
       Client::Connect(PoolAddress{options.pool_id, options.servers}.ToString(), client_options);
   if (!client.ok()) return client.status();
+  const KeepTrying halt_may_end = ForAtMost(kSecondsForHaltsToEnd);
   for (const KeepTrying keep_trying = ForAtMost(command.timeout);; std::this_thread::sleep_for(kLookEvery)) {
     const Result<PoolStatus> pool = (*client)->Describe();
     if (pool.ok() && pool->serving) return {};
-    if (keep_trying().ok()) continue;
-    return {Code::kTimeout,
-            "the plan was carried out, but the pool does not serve yet: " +
-                (pool.ok() && pool->halted ? pool->advice.front() : "see `rangewell status`")};
+    if (pool.ok() && pool->halted && !halt_may_end().ok())
+      return {Code::kUnavailable,
+              "the plan was carried out, but the pool is halted. " + pool->advice.front()};
+    if (!keep_trying().ok())
+      return {Code::kTimeout,
+              "the plan was carried out, but the pool does not serve yet: see `rangewell status`"};
   }
 }
 

@@ -163,6 +163,25 @@ def test_the_replica_log_leaves_no_object_evicted_that_a_disk_has_kept(
     assert len(held) == 80 and {event for key, event in last.items() if key in held} <= {"recovered"}
 
 
+def test_the_replica_log_names_what_a_disk_brings_back(
+    start_pool: Callable[..., LocalPool], disks: Path
+) -> None:
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 150)
+        await_labels(cluster)
+        cluster.kill("node:0")
+        cluster.processes["node:0"]["argv"] += ["--replica-log", str(disks / "log")]
+        start_again(cluster)
+        await_hits(pool, objects, 1)
+
+        def recovered() -> set[str]:
+            lines = map(json.loads, (disks / "log").read_text().splitlines())
+            return {line["key"].removeprefix("default/") for line in lines if line["event"] == "recovered"}
+
+        eventually(lambda: recovered() == hits(pool, objects))
+
+
 def test_a_restart_keeps_memory_and_disks(start_pool, disks):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
     with cluster.connect() as pool:

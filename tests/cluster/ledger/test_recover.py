@@ -66,6 +66,23 @@ def test_reads_go_on_in_a_halt_and_recover_keeps_objects_and_quotas(
     assert b"is sound" in cluster.recover().stdout
 
 
+def test_recover_says_at_once_if_the_ledger_is_lost_again(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    objects = fill(cluster)
+    wipe(cluster)
+    cluster.await_halt()
+    argv = [PROGRAM, "recover", "--yes", f"--timeout={10 * PATIENCE}", *cluster.ledger_flags()]
+    with subprocess.Popen(argv, stderr=subprocess.PIPE, env=NATIVE_ENVIRONMENT) as first:
+        try:
+            eventually(lambda: "rangewell_meta_halted 0" in cluster.get(META, "/metrics")[1])
+            wipe(cluster)
+            assert b"the pool is halted" in first.communicate(timeout=PATIENCE)[1]
+        finally:
+            first.kill()
+    assert cluster.recover("--keep-unproved").returncode == DONE
+    assert_readable_again(cluster, objects)
+
+
 def test_nothing_is_made_until_the_operator_agrees(start_pool: StartPool) -> None:
     cluster = start_pool(**ONE_OF_EACH)
     wipe(cluster)
