@@ -30,7 +30,7 @@ RunHashes Hearing::Beyond(const Hearing& other) const {
     std::ranges::set_difference(base_, other.base_, std::back_inserter(runs));
   std::erase_if(runs, [&](RunHash run) { return !Hears(run) || other.Hears(run); });
   std::ranges::sort(runs);
-  runs.erase(std::unique(runs.begin(), runs.end()), runs.end());
+  runs.erase(std::ranges::unique(runs).begin(), runs.end());
   return runs;
 }
 
@@ -49,11 +49,13 @@ void DescribeHearing(Roster& roster, const ViewLog* log, const wire::MemberRenew
   const View& view = log != nullptr ? log->latest() : none;
   renewal.set_has(log != nullptr ? log->number() : 0);
   renewal.set_view(view.number);
-  const auto into = [](auto* field) { return google::protobuf::RepeatedFieldBackInserter(field); };
-  std::set_difference(view.voters.begin(), view.voters.end(), heard.begin(), heard.end(),
-                      into(renewal.mutable_silent()));
-  std::set_difference(heard.begin(), heard.end(), view.voters.begin(), view.voters.end(),
-                      into(renewal.mutable_heard()));
+  const auto list_difference = [](const RunHashes& all, const RunHashes& some, auto* field) {
+    RunHashes rest;
+    std::ranges::set_difference(all, some, std::back_inserter(rest));
+    field->Add(rest.begin(), rest.end());
+  };
+  list_difference(view.voters, heard, renewal.mutable_silent());
+  list_difference(heard, view.voters, renewal.mutable_heard());
   for (const NodeInfo& node : roster.nodes()) {
     if (node.up() && node.loses_large_packets()) renewal.add_weak(node.name_hash);
   }

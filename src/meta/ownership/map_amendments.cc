@@ -101,6 +101,14 @@ void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transacti
   }
 }
 
+std::string Membership::WhyCutOff() const {
+  if (certificate_expired()) return "its certificate has expired: renew it";
+  if (!confirmed() || !Steady()) return "the ledger does not answer its renewals in time";
+  return fmt::format(
+      "only {} nodes reach it at {}: check its --advertise, its secret, its certificate and its network",
+      nodes_up_, address_);
+}
+
 void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) {
   const bool outdone = Outdone(next);
   outdone_since_ = outdone ? std::min(outdone_since_, loop_.Now()) : kNever;
@@ -140,13 +148,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + kCutOffAfter));
   if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
     next_complaint_ = loop_.Now() + kComplainEvery;
-    spdlog::error("this server is given no shards, since {}",
-                  certificate_expired() ? "its certificate has expired: renew it"
-                  : confirmed() && Steady()
-                      ? fmt::format("only {} nodes reach it at {}: check its --advertise, its secret, its "
-                                    "certificate and its network",
-                                    nodes_up_, address_)
-                      : "the ledger does not answer its renewals in time");
+    spdlog::error("this server is given no shards, since {}", WhyCutOff());
   }
   self->set_leaving(leaving_);
   if ((leaving_ || make_way) && !OwnsShards(next)) {

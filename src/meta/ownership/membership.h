@@ -167,6 +167,7 @@ class Membership {
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   void Amend(const StoredMap& stored);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
+  std::string WhyCutOff() const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
   void AssignShards(wire::PoolMap& next) const;
 

@@ -35,7 +35,7 @@ void Watches::Follow(const Watch& before, Duration watched, const ViewLog* log, 
 }
 
 void Watches::Take(const ledger::Page& page, Time asked, const wire::PoolMap& map, const ViewLog* log,
-                   uint64_t self, wire::MemberRenewal own) {
+                   uint64_t self, const wire::MemberRenewal& own) {
   const Time now = loop_.Now();
   const Duration watched = std::min(now - std::exchange(last_poll_, now), 2 * kRenewalInterval);
   const Time last_asked = std::exchange(last_asked_, asked);

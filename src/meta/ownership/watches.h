@@ -37,7 +37,7 @@ class Watches {
   // `page` is from a poll that began at `asked`, and so are the next two. It also tells the roster whom the
   // others hear.
   void Take(const ledger::Page& page, Time asked, const wire::PoolMap& map, const ViewLog* log, uint64_t self,
-            wire::MemberRenewal own);
+            const wire::MemberRenewal& own);
   void Clear() { watches_.clear(); }
 
   const std::map<uint64_t, Watch>& all() const { return watches_; }

@@ -32,7 +32,7 @@ void Closings::Follow(const ViewLog& log, const wire::PoolMap& map, const Watche
       news_.add_retired(old.view.number);
     } else {
       const auto added = later.insert(later.end(), old.leavers.begin(), old.leavers.end());
-      std::inplace_merge(later.begin(), added, later.end());
+      std::ranges::inplace_merge(later, added);
     }
   }
 }

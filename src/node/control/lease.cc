@@ -51,7 +51,7 @@ bool Lease::Accepts(const wire::Grant& grant, Time asked, Time now) const {
 }
 
 bool Lease::WasStranger(const wire::Grant& grant) const {
-  return stay_ < grant.on_roster_since() && !(stay_ == 0 && grant.as_nameless());
+  return stay_ < grant.on_roster_since() && (stay_ != 0 || !grant.as_nameless());
 }
 
 void Lease::TakeGrant(const wire::Grant& grant, Time asked) {
