@@ -238,6 +238,82 @@ So it is back, with that assumption stated. The model has it as `SuccessorsClose
 **An idle pool asks as much of etcd as before:** each second, each server makes four renewals and four polls, and each poll has a second call for the ledger's identity. etcd took 0.9 of a core under `fleet` with both designs.
 The cost is in the calls, and not in the bytes. Polling half as often would save about a quarter of the calls, but would add up to 250 ms to every takeover, so it was not built. A watch would end the polls, but needs another proof of the ledger's identity.
 
+### Owners
+
+| The design | The product | Why |
+| --- | --- | --- |
+| A change waits for every member | Not for one whose stay began after the takeover, and that this owner has yet to sync or ask for an inventory. That one counts as absent | A node that returns and reaches only other servers would hold up every change. Only this owner could make the shard current there |
+| Only three nodes get a shard's mark | So do the 32 whose names have the least hashes, with heartbeats that are due anyway | All nodes used to have it within a second, and three can fail together |
+| A stuck node is left out until it gets through a trial | Only until its stay has ended | By the first row it then holds up no change, and can serve the other owners' shards |
+| An old head's roster resets a stranger | The owner names the head's conversion as that node's base | It needs no order of its own, and receipts still count |
+| Nothing is said of a farewell | An owner that has heard one goes by it at once | A remove after a planned stop does not wait for the keeper |
+
+The first row is in the model. Without `InheritStays`, `AwaitSynced` or `PassedForReturned`, a removed object is read at seeds 2, 1 and 1964. With every rule, 10,000 new seeds had no violation.
+`InheritCarriedStays`, `AwaitLatecomers` and `FloorForReturned` have no counterexample in 62,000 seeds, and no story. They are kept on argument alone, and each can only make a change wait.
+
+**What the model lacks, reasoned through.**
+
+| Case | Why it still holds |
+| --- | --- |
+| Warm takeovers | The head names the standby, and an epoch's first entry clears that. So a name is always of the last epoch, in which puts waited for that standby. The mirror says which keys a silent node may hold, and the views only whether it may be serving. Neither depends on the other |
+| Misses | They go by silence, as before, and not by leases. A node that has reported counts from then on, though the views have yet to name it, since it no longer joins a view within milliseconds |
+| Prepared puts | A put's tombstone commits it, for any later owner. So the floor must count before the tombstone is written, and the two cannot be awaited together. The first change to pass an absent node pays for one more entry |
+| Listing | A node that is sending its inventory is a member, since what it has listed is not held against a later tombstone |
+| Disks | The checkpoint's argument never asks whose disk it is, and needs only that a label is the stamp of a sync. `synced` moves only while the shard is attached and synced. A node with disks is asked for its inventory only once the entry that names them counts, which its first view used to see to |
+| Receipts | They hold for any set of them, and for whoever brings the version. A node that the base has passed is a stranger to the shard, as when it left the old roster. One that the keeper has forgotten drops all or stays out, with or without receipts |
+
+**One loss was found, by a story.** A returning node used to wait for a view, and so for every entry before that. Without the view it was synced by the draft at once, and dropped a version for a put whose tombstone then never landed. Both versions were gone.
+It now lists only when the draft that it met counts. The model has no puts that replace, so it could not show this, and does not have the rule.
+
+**The count of messages** is `CostOfFaults`. It makes the same faults at two numbers of nodes and two of shards, and takes the part that grows with both. The node holds 600 objects, and there are four servers.
+These are the bytes between nodes and servers in 30 s, beyond those at rest:
+
+| Nodes | Shards | At rest | It is paused | It returns | It dies |
+| --- | --- | --- | --- | --- | --- |
+| 40 | 8 | 1.25 MB | 0.26 | 0.41 | 0.09 |
+| 40 | 256 | 1.26 MB | 0.49 | 0.76 | 0.40 |
+| 6,000 | 8 | 176 MB | 4.8 | 5.1 | 3.2 |
+| 6,000 | 256 | 180 MB | 2.4 | 0.8 | 3.8 |
+
+With 6,000 nodes the figure at rest itself differs by 3 MB, which is 2 bytes for each pair of a node and a shard. So that run shows only that a fault is lost in the noise, and the run with 160 is the sharper test. It took 7 minutes and 2.2 GB.
+
+The test failed twice before it passed, for a node's death logs receipts in every shard. Its limit is 2 bytes for each pair. The first two rows had an earlier way of placing the objects.
+
+| Who gets a shard's mark | Bytes for each pair, at a death |
+| --- | --- |
+| The first 32 to send a heartbeat after any entry. Entries land at different times, so that was everyone | 4.5 |
+| The same 32 always. But a node that witnessed one entry was also sent the marks of all other shards | 8.4 |
+| The same 32, and a witness only what it is to witness | 0.8 |
+
+**Work that follows what changed.** These are counts in the simulator. Neither change was timed by itself.
+
+| Change | Before, by the code | Now |
+| --- | --- | --- |
+| Each node has a list of its entries, at 8 bytes for each copy, and one more list has the entries that lack a replica | A pass over all entries at each stream's end, inventory's end and change of place | No visit at all when an empty node is paused, returns and dies beside 400 objects |
+| An inventory names each spare's keeper, and a spare outlasts its owner by 2.75 s | Two orders for each object at a takeover | None, after a handover, a crash or a loss of power |
+| Puts wait 0.5 s for a standby, and not 0.2. One that keeps stalling rests for 1, 2, 4 and 8 s | | Its gain was not measured. Puts stall 0.3 s longer when a standby's machine loses power |
+
+An entry also goes on that last list when a lookup finds a copy gone, just ahead of the pass. No test reaches that moment.
+
+**Not built: an inventory of only what differs.** The node would skip a shard whose sum matches the mirror's. But the mirror lacks each entry's stamp, size, replica set and keeper, so every put would feed about 45 bytes more.
+A full node evicts during a takeover, so sums of whole shards would seldom match, and it would need buckets. And a remove that began before the match must not take that copy for gone.
+It saves little while a node has only a few replicas in each shard, and should matter from about a million objects for each server.
+
+**Tests that changed.** The stories that read a head's views or absences read the view log, with the same numbers. These changed in more:
+
+| Story | Change |
+| --- | --- |
+| All that use `MakeAbsent` | It also waits until the node has been silent for a lease, as it always said. A view is now retired sooner than that |
+| `ExpiryStart`'s puts through a stall | A remove raises the floor first. Otherwise the put is not even prepared when the stall begins |
+| `ANodeGetsNoCopyUntilALoggedViewNamesIt` | The ledger also drops the view log's entries, which are urgent |
+| `ALedgerThatListsANodeTwiceCostsItNothing` | The second run is put in the view log, and not in the heads' lists |
+| `Disks`' upgrades | The old head is given a view, which the new code no longer writes |
+| `OneThatIsHeldUpSparesWhatIsPutAfterItsTimeout` | Its delay is 600 ms exactly. It was up to that, so the clear sometimes ended in time |
+| `LongCopiesFromTwoSlowDrivesDoNotStopEachOther` | Its setup puts from both hosts in turn. One seed put both objects on one node 40 times |
+
+Of the planted bugs that were fitted or added here, 33 in all, each fails a test. They were put in one build behind a switch, not through `plant.py`.
+Three needed a new story or check. Two of those had been caught before, by stories in which the pool's mark now shows the loss first.
+
 ## Where it stands
 
 `rangewell-bench fleet --rate 25000 --seconds 30 --seed N`, on 32 quiet AMD EPYC cores, in turns. It has 600 nodes and 16 meta servers, and six nodes and a server are killed at 15 s. No read was wrong or late.

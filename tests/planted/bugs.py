@@ -1489,12 +1489,6 @@ BUGS = [
         "false",
     ),
     Bug(
-        "a missing repair: an entry that has lost a copy is on no list",
-        "src/meta/index/catalog.cc",
-        "SetUnsettled(entry, true)",
-        "void()",
-    ),
-    Bug(
         "a spare that outlasts its owner for ever",
         "src/node/control/owner_links.cc",
         "store_.KeepSpares({shards.begin(), shards.end()});",

@@ -49,6 +49,27 @@ TEST_P(Story, AFloodOfTombstonesIsRefusedBeforeTheLedgerReportsIt) {
   sim->ledger().space = {};
 }
 
+// It holds more than it can have receipts for.
+TEST_P(Story, ANodeThatBecomesAbsentAfterAnOverflowStillGetsItsTombstones) {
+  Begin({.metas = 1, .shards = 1});
+  MakeAbsentAndUnknown(sim->nodes()[1]);
+  sim->ledger().space = {.quota = kTinyQuota};
+  for (int round = 0; round < 4; ++round, sim->RunFor(kLeaseWait + 2s)) EXPECT_EQ(Flood(*sim, 60), 60);
+  ASSERT_GT(Head("k").passed(), 0);
+  for (int i = 0; i < 20; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 100, 30s, /*replicas=*/3));
+  Program& later = sim->nodes()[0];
+  MakeAbsent(later);
+  EXPECT_TRUE(Remove("k0").yes);
+  sim->RunFor(3s);
+  EXPECT_EQ(AbsentRuns("k"), 1);
+  for (int i = 1; i < 20; ++i) EXPECT_TRUE(Remove("k" + std::to_string(i)).yes);
+
+  sim->Resume(later);
+  Until([&] { return later.node->store().leases().CoverAll(later.process->Now()); });
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(Holders("k" + std::to_string(i)).empty()) << i;
+  sim->ledger().space = {};
+}
+
 // On even seeds the owner that the node comes back to has only read what is left of the log.
 TEST_P(Story, ALogThatOverflowsCostsOnlyTheAbsentNodeItsShardAndBringsNothingBack) {
   Begin({.metas = 1, .shards = 1});

@@ -275,6 +275,7 @@ TEST_P(Witnesses, NorIfThePoolHasSinceGotItsFirstDisk) {
   Until([&] { return !Head("k").has_checkpoint(); });
   PutBoth(6);
   sim->RunFor(3s);
+  const Time before_its_last_sync = Owner("k").process->Now() - 2 * kHeartbeatInterval;
   MakeAbsent(first());
   LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(sim->Forget("absent").ok());
@@ -283,6 +284,8 @@ TEST_P(Witnesses, NorIfThePoolHasSinceGotItsFirstDisk) {
   ASSERT_TRUE(Head("removed").tombstones().empty());
   sim->Kill(sim->nodes()[1]), sim->nodes()[1].media = disks, sim->Start(sim->nodes()[1]);
   Until([&] { return Head("k").has_checkpoint(); });
+  const Stamp checkpoint = wire::StampOf(Head("k").checkpoint());
+  EXPECT_GT(checkpoint, StampAt(checkpoint.epoch, before_its_last_sync));
   sim->RunFor(3s);
   GoBackTo(std::move(before));
   Return();

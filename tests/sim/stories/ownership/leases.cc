@@ -26,6 +26,7 @@ class Leases : public Story {
     sim->RunFor(12s);  // The first views are retired.
   }
 
+  void LoseARemoveThatOnlyLateNodesKnow();
   bool Served() { return holder->Holds(version) && HasLease(*holder); }
   void ExpectNeverServed() {
     EXPECT_FALSE(sim->RunUntil([&] { return Served(); }, 20s));
@@ -240,9 +241,7 @@ TEST_P(Leases, ATombstoneCountsOnlyOnceNodesHaveItsMark) {
 }
 
 // At the takeover, only a node that has just started is there to be asked.
-TEST_P(Leases, AMarkThatComesLateStillShowsThatTheLogIsBehind) {
-  BeginWithOneReplica();
-  MakeAbsent(*holder);
+void Leases::LoseARemoveThatOnlyLateNodesKnow() {
   const LedgerService::Contents earlier = sim->ledger().contents();
   EXPECT_CODE(Remove("k"), kOk);
   for (Program& node : sim->nodes()) sim->Pause(node);
@@ -257,6 +256,22 @@ TEST_P(Leases, AMarkThatComesLateStillShowsThatTheLogIsBehind) {
   Until([&] { return sim->on_call().IsNeeded(); });
   sim->Resume(*holder);
   ExpectNeverServedThroughARecovery();
+}
+
+TEST_P(Leases, AMarkThatComesLateStillShowsThatTheLogIsBehind) {
+  BeginWithOneReplica();
+  MakeAbsent(*holder);
+  LoseARemoveThatOnlyLateNodesKnow();
+}
+
+// The floor has risen already, so the view log loses nothing.
+TEST_P(Leases, SoDoesTheMarkOfTheShardsLogAlone) {
+  BeginWithOneReplica();
+  Put("everywhere", /*replicas=*/4);
+  MakeAbsent(*holder);
+  EXPECT_CODE(Remove("everywhere"), kOk);
+  sim->RunFor(3s);
+  LoseARemoveThatOnlyLateNodesKnow();
 }
 
 TEST_P(Leases, ReadsOutlastTheLedgerAServerAndUnderAQuarterOfTheNodes) {
