@@ -1,6 +1,6 @@
 # Refusing by measured waits
 
-**This is not in the system.** It was `bcd0a29`, and `3ec4eea` removes it, because `starved` had more late calls with it than without, and `fleet` had not been measured. It is the starting point for the next attempt.
+**This is not in the system.** It was `bcd0a29`, and `3ec4eea` removes it, because `starved` had more late calls with it than without, and `fleet` had not been measured. [The next attempt](one-admission.md) kept the prediction.
 
 **The problem.** The client predicted a call's wait from an estimated rate, and refused sooner when its threads lagged, and sooner still while it was refusing.
 A lag of 1.6 ms started that, and refusals kept it going: `fleet` failed 20-25% of its reads, where `1b230a6` failed 1-3%. `PutMany` and views bypassed it.
