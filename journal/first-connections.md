@@ -8,6 +8,15 @@ RFC 8446, section 4.6.1, allows that. A client meets a meta server first, so it 
 A server that opens the ticket shows what its signature would: that it has this certificate's key. Each connection still makes a key exchange, so a stolen key opens no recorded traffic.
 A ticket grants nothing, since the token is proved again on each connection.
 
+| Processor time, µs, three runs in turns | Dialer | Server |
+| --- | --- | --- |
+| A first connection, before | 445, 462, 429 | 262, 275, 251 |
+| Now, with one certificate | 210, 197, 273 | 202, 189, 264 |
+| A later one, before | 211, 183, 187 | 207, 180, 184 |
+| Now | 196, 194, 250 | 192, 189, 243 |
+
+That is `handshakes.cc`, of [tls-trials/programs.patch](tls-trials/programs.patch), on Zen 3. On Emerald Rapids, OpenSSL 3.0 took 1.4 times as long as 3.6.
+
 What is left is mostly public-key arithmetic. In a profile, the four X25519 operations took 28% of both kinds of handshake together, the two checks of signatures 16%, and the derivation of keys 11%.
 **The crowd itself was not run again,** so the known issue stays.
 

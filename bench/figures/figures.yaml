@@ -111,7 +111,7 @@ tables:
           - &p99_of_50 [p99 (ms), p99_ms, ≤ 50]
           - [Share of reads that failed, failures / reads, = 0]
           - [Late calls, late, = 0]
-      - {name: "`slice --tokens --tls`", results: slice-tls-0f8670ea.jsonl, figures: *harder_slice}
+      - {name: "`slice --tokens --tls --seconds 14`", results: slice-tls-60b6bf61.jsonl, figures: *harder_slice}
       - name: "`cold`"
         results: cold-f5174630.jsonl
         figures:
