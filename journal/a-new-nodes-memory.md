@@ -37,3 +37,7 @@ The node starts in 0.06 to 0.27 s and stops in 0.05 s, as before. The thread tak
 - On one virtual machine whose host had to supply each page first, the thread managed 0.45 GB/s. Puts overtook it, and were 2.9 times as slow. The next run on the same machine gave 1.03.
 - A slab that passes to another namespace, or comes back from the heap, is new memory again, and is not warmed.
 - Kernels before 5.14 refuse the call, and the node then fills as it used to. Before 6.1 the pages are small. Neither was run.
+
+## Descriptors
+
+A tester, a model, found that with a secret and `ulimit -n 256`, a nearly empty node accepted no connection: each slab takes a descriptor, and all were taken at once. It now warms at most a quarter as many slabs as it may open files.

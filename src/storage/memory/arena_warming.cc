@@ -1,5 +1,8 @@
 // How an Arena gets its memory before any write waits for it. See journal/a-new-nodes-memory.md.
+#include <unistd.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "base/limits.h"
 #include "storage/memory/arena.h"
@@ -13,6 +16,8 @@ bool Arena::WarmSome() {
   std::unique_lock lock(mutex_);
   if (warmed_bytes_ == memory_.bytes().size()) return false;
   const size_t index = warmed_bytes_ / slab_bytes();
+  // Each slab takes a descriptor, and connections need those more than an unused slab does.
+  if (std::cmp_greater_equal(index, sysconf(_SC_OPEN_MAX) / 4)) return false;
   const Buffer rest = BytesOf(index).subspan(warmed_bytes_ % slab_bytes());
   const Buffer step = rest.first(std::min(rest.size(), kStepBytes));
   warmed_bytes_ += step.size();

@@ -61,3 +61,14 @@ def test_so_it_does_on_a_host_that_is_short_of_memory(start_pool: StartPool, tmp
     await_line(cluster, "short of memory")
     assert_readable(cluster, fill(cluster))
     assert taken_mib(cluster) < MIB // 4
+
+
+def test_it_leaves_descriptors_for_connections(start_pool: StartPool) -> None:
+    """With a secret, each of its hundreds of slabs takes one."""
+    cluster = start_pool(**ONE_NODE | {"memory": "2GiB"}, overcommit=True, secure=True)
+    argv = cluster.processes[NODE]["argv"]
+    argv[:] = [each for each in argv if not each.startswith("--overcommit")]
+    restart_under(cluster, ["prlimit", "--nofile=256"])
+    eventually(lambda: re.search("ahead of puts|short of memory", logs(cluster)[NODE]))
+    assert len(list(Path(f"/proc/{cluster.processes[NODE]['pid']}/fd").iterdir())) <= 128
+    assert_readable(cluster, fill(cluster))
