@@ -299,6 +299,17 @@ An entry also goes on that last list when a lookup finds a copy gone, just ahead
 A full node evicts during a takeover, so sums of whole shards would seldom match, and it would need buckets. And a remove that began before the match must not take that copy for gone.
 It saves little while a node has only a few replicas in each shard, and should matter from about a million objects for each server.
 
+**Turns for nodes' streams were built, and are not in the product.** In a takeover every node answers at once, and a lookup waits behind them all. [The patch](membership-turns.patch) reads those streams in slices, through a `FairQueue`, and makes prompting a node cheaper.
+With 2,000 nodes and 3 servers, on four shared cores and in one run each, the loops' turns of over 5 ms after a server's death fell from 17 to 3. The longest stat of the four best of nine keys fell from 17 to 21 ms to 6 to 10, but that of the worst rose from 196 to 346.
+The longest turn stayed at 27 ms, just after ten shards were taken over, so no callback is yet held to a millisecond there. At rest hardly any turn took over 1 ms, and none over 4 ms when 20 nodes died.
+It passed the tests on real processes, but it changes how a server shares its time under overload, and had no run on the quiet machine. Try `overload --puts` and `fleet` first.
+
+**Two faults showed after the merge.**
+
+- A shard could be handed to a server that was still gathering its nodes, and puts waited 0.6 s. An owner now waits for its heir to say that it may act. Story: `NoShardIsHandedToAServerThatCouldNotYetOpenIt`.
+- With the ledger down, lookups failed if a shard's owner and standby had restarted, though they worked if both stayed dead. A server with no map did not ask the nodes, and one that did said `NO_LEDGER` before they could answer.
+  Story: `ALookupSucceedsThoughTheOwnerAndTheStandbyRestartWhileTheLedgerIsDown`.
+
 **Tests that changed.** The stories that read a head's views or absences read the view log, with the same numbers. These changed in more:
 
 | Story | Change |
@@ -313,6 +324,52 @@ It saves little while a node has only a few replicas in each shard, and should m
 
 Of the planted bugs that were fitted or added here, 33 in all, each fails a test. They were put in one build behind a switch, not through `plant.py`.
 Three needed a new story or check. Two of those had been caught before, by stories in which the pool's mark now shows the loss first.
+
+### Leases, polls and the node
+
+`OwnerLinks` is now four classes: `meta_links` dials, `orders` carries orders out, `object_reports` tells of uses and losses, and `owner_links` keeps the generation and the heartbeats. `lease` and `shard_table` have the node's rules, with no I/O.
+At a server, `node_streams` has the nodes' side and `operator_calls` the operators'.
+
+| The design | The product | Why |
+| --- | --- | --- |
+| A heartbeat lists the shards that are not current | The node ends such an attachment, and says `LAPSED` once | A stream loses nothing, so an idle heartbeat needs no list. The model loses messages, and keeps the list |
+| An attachment ends with its stream | It may now end within one, so the node also cancels what is left of that shard's inventory | The end of the old pass would have stood for the next attachment's, whose owner had ignored its first parts. This was found on paper |
+| A server waits 4 s after it starts | Or until it has heard every member, if another server on that ledger has waited, or it only dozed | A fresh heir could otherwise sync no node for 4 s. `GatherEveryMember` and `GatherByVoucher`: leaving out either alone had no counterexample in 25,000 seeds. Owners' shortcut had both before, so both stay |
+| A server polls if any node asks | Only for a member that it cannot grant a lease, and whose stay is the log's | Nodes that return from a cut all ask at once, and no poll could make their shards current |
+| `given_up` is stored | A stored stay is always given up | A node is saved only as it stops |
+| Servers only die or are expelled | One may also leave by its own write, and grants nothing once it has sent that | See below. `GrantUntilLeaving` 195 |
+
+**A removed object was read, and only a review found it.** An expulsion waits until the server is no longer confirmed, so the keeper need wait only a lease from then. But a server that leaves takes itself out of the map at once.
+If it did not hear the answer, it went on granting for up to 1.75 s. The model had no such fault, and about 7,000 simulated seeds had missed it. Story: `ARemoveWaitsOutTheLeasesOfAServerThatHasLeftUnawares`.
+
+**At rest** a heartbeat visits no shard, lists no server, and has no report of uses beside it. A node's heartbeats are 0.96 to 1 s apart, at random. Its redials pause for a quarter of the time for which the server has been lost, from 0.2 to 1 s.
+A server sends to many nodes 32 at a time (`meta/fanout.h`). On four shared cores, 2,000 nodes with 3 servers and 48 shards started, and lost no stream. At rest a node took about 65 µs a second for each server, and a server about 60 µs for each node. Over half of a server's share was the kernel's.
+
+**So step 5 is what is left of the idle cost, and it was not built.** With 2,000 nodes and 16 servers it could save up to three of four cores. But an owner's heartbeat each second also carries its claim, its clock for expiry, the node's room for placement,
+the uses of other holders, and the sync that quotas and labels go by. Each has a documented time that would have to change.
+
+**Turns for nodes' streams were built, and are not in the product.** In a takeover every node answers at once, and a lookup waits behind them all. [The patch](membership-turns.patch) reads those streams in slices, through a `FairQueue`, and makes prompting a node cheaper.
+With 2,000 nodes and 3 servers, on four shared cores and in one run each, the loops' turns of over 5 ms after a server's death fell from 17 to 3. The longest stat of the four best of nine keys fell from 17 to 21 ms to 6 to 10, but that of the worst rose from 196 to 346.
+The longest turn stayed at 27 ms, just after ten shards were taken over, so no callback is yet held to a millisecond there. At rest hardly any turn took over 1 ms, and none over 4 ms when 20 nodes died.
+It passed the tests on real processes, but it changes how a server shares its time under overload, and had no run on the quiet machine. Try `overload --puts` and `fleet` first.
+
+**Two faults showed after the merge.**
+
+- A shard could be handed to a server that was still gathering its nodes, and puts waited 0.6 s. An owner now waits for its heir to say that it may act. Story: `NoShardIsHandedToAServerThatCouldNotYetOpenIt`.
+- With the ledger down, lookups failed if a shard's owner and standby had restarted, though they worked if both stayed dead. A server with no map did not ask the nodes, and one that did said `NO_LEDGER` before they could answer.
+  Story: `ALookupSucceedsThoughTheOwnerAndTheStandbyRestartWhileTheLedgerIsDown`.
+
+**Tests that changed.**
+
+| Test | Change |
+| --- | --- |
+| `ReadsStillStopIfTheOwnerAndTheLedgerDieBeforeANewViewHasSpread` | A known issue, which is gone. It is now `ReadsGoOnIf...`, and expects the read to succeed |
+| Three stories of `slow_takeovers.cc` | They took polls as the sign that a load was held up. Any server grants now, so they measure the stall itself, which must exceed a lease |
+| `ATombstoneCountsOnlyOnceNodesHaveItsMark` | The witness is slowed once the tombstone has landed. Before then it would hold up the floor's entry, and there would be no tombstone to test |
+| `ANodeThatIsForgottenBesideASleeper...` | No tombstone where the floor has passed the holder and the sleeper's keys are known. It also checks that the holder has left the roster |
+| `ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut` | It looks each millisecond, and not at the next event, with the same limits |
+| `test_a_damaged_log_costs_no_object` | It also damages the view log's cells and head. Its cases of `logs/list/` now give a node a drive, since only drives are listed there |
+| `TheSampleOfVersion1Opens`, `LabelControl` | A shard's mark has no floor or views to check. A new test checks that an old one loses them |
 
 ## Where it stands
 

@@ -12,8 +12,8 @@ from local_pool import PATIENCE, LocalPool
 Cell = tuple[bytes, bytes]
 Change = Callable[[bytes, bytes], Cell]
 
-HEADS, VIEWS, TOMBSTONES = b"rangewell/logs/head/", b"rangewell/views/", b"rangewell/tombstones/"
-VIEWS_HEAD = b"rangewell/watched/views"
+HEADS, LISTS, TOMBSTONES = b"rangewell/logs/head/", b"rangewell/logs/list/", b"rangewell/tombstones/"
+VIEWS, VIEWS_HEAD = b"rangewell/views/", b"rangewell/watched/views"
 
 
 def flipped(data: bytes, offset: int, bits: int) -> bytes:

@@ -2,12 +2,15 @@
 
 import shutil
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
+from cluster.faults.test_disks import disks  # noqa: F401
 from cluster.ledger.mishaps import await_puts
 from cluster.ledger_cells import (
     HEADS,
+    LISTS,
     TOMBSTONES,
     VIEWS,
     VIEWS_HEAD,
@@ -38,6 +41,8 @@ DAMAGE: dict[str, tuple[bytes, Change]] = {
     "the start of its key": (HEADS, lambda key, value: (flipped(key, 0, 1), value)),
     "the shard in its key": (HEADS, lambda key, value: (flipped(key, len(HEADS), 1), value)),
     "the end of its key": (HEADS, lambda key, value: (flipped(key, -1, 0x40), value)),
+    "its list of drives": (LISTS, two_bits),
+    "the key of that list": (LISTS, lambda key, value: (flipped(key, -1, 1), value)),
     "the head of the views": (VIEWS_HEAD, two_bits),
     "the views' lists of nodes": (VIEWS, two_bits),
     "the keys of those lists": (VIEWS, lambda key, value: (flipped(key, -1, 0x40), value)),
@@ -49,8 +54,15 @@ def meta_log(cluster: LocalPool) -> str:
 
 
 @pytest.mark.parametrize("what", DAMAGE)
-def test_a_damaged_log_costs_no_object(start_pool: StartPool, what: str) -> None:
+def test_a_damaged_log_costs_no_object(start_pool: StartPool, disks: Path, what: str) -> None:  # noqa: F811
     cluster = start_pool(metas=1)
+    if DAMAGE[what][0] == LISTS:  # Only a pool that has a drive has one.
+        cluster.terminate("node:0")
+        cluster.processes["node:0"]["argv"] += ["--disk", str(disks), "--disk-size", "16MiB"]
+        cluster.restart("node:0")
+        cluster.await_page("node:0", "/readyz")
+        cluster.await_ready()
+        eventually(lambda: cells(cluster, LISTS))
     objects, heads = fill(cluster), dict(cells(cluster, HEADS)).keys()
     damaged = damage(cluster, *DAMAGE[what])
     cluster.await_recovery()
