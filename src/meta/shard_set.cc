@@ -261,6 +261,8 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
           ? own->Suggest(wanted.key(), services_.roster, placement)
           : nodes_know() || standby.Lookup(index, wanted.key(), placement)) {
     ++services_.stats.standby_answers;
+  } else if (own == nullptr && !placement.absent_from_mirror() && standby.AwaitsNodes(wanted.key())) {
+    return;  // NO_LEDGER would end the reader's search, and its next try may succeed.
   } else if (membership_.ledger_lost()) {
     placement.set_answer(wire::NO_LEDGER);
     if (membership_.halted()) placement.set_reason(membership_.WhyHalted());

@@ -35,8 +35,20 @@ void Canvass::Ask() {
   }
   question_.Clear();
   question_bytes_ = 0;
-  next_question_ =
-      loop_.Now() + std::max(kShortestPause, kPausePerNode * static_cast<int64_t>(roster_.count_up()));
+  next_question_ = loop_.Now() + Pause();
+}
+
+Duration Canvass::Pause() const {
+  return std::max(kShortestPause, kPausePerNode * static_cast<int64_t>(roster_.count_up()));
+}
+
+bool Canvass::Awaits(const std::string& key) const {
+  const Entry* entry = found_.Find(key);
+  const Time oldest = loop_.Now() + kKeepFor - Pause() - kAskAgainAfter;
+  for (auto asked = forget_at_.rbegin(); asked != forget_at_.rend() && asked->first > oldest; ++asked) {
+    if (asked->second == entry) return true;
+  }
+  return false;
 }
 
 void Canvass::TakeReport(NodeId holder, const wire::Inventory::Item& item) {

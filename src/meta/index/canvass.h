@@ -16,11 +16,14 @@ class Canvass {
 
   // Gives what the nodes have said so far, as Index::Suggest does, and asks them for the reader's next try.
   bool Lookup(const std::string& key, wire::Placement& placement);
+  // Whether it has only just been asked about the key, so that the nodes have had no time to answer.
+  bool Awaits(const std::string& key) const;
   void TakeReport(NodeId holder, const wire::Inventory::Item& item);
 
  private:
   void Want(const std::string& key);
   void Ask();
+  Duration Pause() const;
   void ForgetOld();
 
   io::Loop& loop_;

@@ -224,7 +224,7 @@ bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& pl
 // While its streams from the nodes live, a mirror hears of every commit from its owner or from them. So an
 // ordinary failover asks no node.
 bool Standby::AskNodes(uint32_t shard, const std::string& key, wire::Placement& placement) {
-  if (shard >= mirrors_.size() || loop_.Now() < mirrors_[shard].fed_at + kSilenceLimit) return false;
+  if (shard < mirrors_.size() && loop_.Now() < mirrors_[shard].fed_at + kSilenceLimit) return false;
   return canvass_.Lookup(key, placement);
 }
 

@@ -40,6 +40,7 @@ class Standby {
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
   // As Canvass::Lookup, unless this server's index of the shard is recent.
   bool AskNodes(uint32_t shard, const std::string& key, wire::Placement& placement);
+  bool AwaitsNodes(const std::string& key) const { return canvass_.Awaits(key); }
   // A node has a replica, and the shard's owner may be unable to say so.
   void TakeReport(NodeId holder, const wire::Inventory::Item& item);
 

@@ -194,6 +194,22 @@ TEST_P(Story, ALookupSucceedsThoughTheOwnerAndTheStandbyFailTogether) {
   EXPECT_FALSE(Read("removed", 1).ok());
 }
 
+// They have no map, and the third renews the leases.
+TEST_P(Story, ALookupSucceedsThoughTheOwnerAndTheStandbyRestartWhileTheLedgerIsDown) {
+  Begin({.metas = 3 + GetParam() % 3, .shards = 1});
+  sim->RunFor(25s);
+  Put("k"), Put("removed"), Remove("removed");
+  Read("absent", 1);
+  sim->ledger().Close();
+  sim->RunFor(5s);
+  Program &owner = Owner("k"), &standby = Standby("k");
+  Restart(owner), Restart(standby);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_CODE(Read("removed", 1), kUnavailable);
+  sim->ledger().Reopen();
+}
+
 TEST_P(Story, ALookupSucceedsJustAfterEveryServerHasRestarted) {
   Begin({.metas = 1 + GetParam() % 3, .shards = 1});
   Put("k");
