@@ -205,8 +205,11 @@ bool ShardSet::HeirIsReady(const Slot& slot, const wire::Member* heir) {
   const Duration waited = loop_.Now() - slot.unwanted_since;
   const bool nothing_to_pass =
       heir == nullptr || (!shard.tenure().index() && !services_.standby.IndexOf(shard.tenure().shard()));
+  // One that is still gathering its nodes could not open the shard.
+  const Watch* watch = nothing_to_pass ? nullptr : membership_.watches().Find(heir->id());
   const bool mirrored =
-      nothing_to_pass || (shard.HeardFromAllNodes() && shard.tenure().NamesStandby(heir->id()));
+      nothing_to_pass || (watch != nullptr && watch->renewal.acts() && shard.HeardFromAllNodes() &&
+                          shard.tenure().NamesStandby(heir->id()));
   const bool ready =
       nothing_to_pass || (mirrored && services_.feed.NodesOf(heir->id()) >= services_.roster.count_up());
   const bool may_wait = !membership_.leaving() && !membership_.cut_off();

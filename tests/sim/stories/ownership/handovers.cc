@@ -105,4 +105,19 @@ TEST_P(Story, PutsThatHaveWaitedForATakeoverAreServedBeforeTheShardMovesBack) {
   for (const Call* put : puts) EXPECT_CODE(*put, kOk);
 }
 
+// Nodes find it before it has read the ledger, so it must hear each of them again.
+TEST_P(Story, NoShardIsHandedToAServerThatCouldNotYetOpenIt) {
+  Begin({.shards = 8});
+  Program& meta = Owner("k");
+  sim->Leave(meta);
+  Until([&] { return !meta.running(); });
+  sim->RunFor(1s);
+  Slow(sim->ledger().place().id, meta.id(), kForever);
+  sim->Start(meta);
+  sim->RunFor(500ms);
+  Heal();
+  Until([&] { return sim->OwnerOf("k") == &meta; });
+  EXPECT_TRUE(meta.meta->grants().MayAct());
+}
+
 }  // namespace rangewell::sim
