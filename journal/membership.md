@@ -105,6 +105,7 @@ Each has its name in the model, and the seed that fails without it. The harm is 
 | Rule | Name, seed |
 | --- | --- |
 | It grants only while confirmed, only if its latest view names it, and only to that view's members | `GrantIfConfirmed` 24, `GrantIfNamed` 1735 |
+| It grants nothing once it has asked the ledger to take it out of the map | `GrantUntilLeaving` 195 |
 | It grants only for a stay that began at or before its counted entry | `GrantIfCounted` 4899: reads stop |
 | It gives nodes the mark of its settled entry, and of no later one. So any server that survives can poll | `MarkIfSettled` 1035: reads stop |
 | It sends a newly settled mark to three nodes at once. The entry counts when three have it, or all that it hears. One is a member of the view that counted before, if any is heard | `WitnessViews` 1040. `MemberWitnesses` has none here, but has in [the other model](recovery-model.md) |
@@ -298,17 +299,6 @@ An entry also goes on that last list when a lookup finds a copy gone, just ahead
 **Not built: an inventory of only what differs.** The node would skip a shard whose sum matches the mirror's. But the mirror lacks each entry's stamp, size, replica set and keeper, so every put would feed about 45 bytes more.
 A full node evicts during a takeover, so sums of whole shards would seldom match, and it would need buckets. And a remove that began before the match must not take that copy for gone.
 It saves little while a node has only a few replicas in each shard, and should matter from about a million objects for each server.
-
-**Turns for nodes' streams were built, and are not in the product.** In a takeover every node answers at once, and a lookup waits behind them all. [The patch](membership-turns.patch) reads those streams in slices, through a `FairQueue`, and makes prompting a node cheaper.
-With 2,000 nodes and 3 servers, on four shared cores and in one run each, the loops' turns of over 5 ms after a server's death fell from 17 to 3. The longest stat of the four best of nine keys fell from 17 to 21 ms to 6 to 10, but that of the worst rose from 196 to 346.
-The longest turn stayed at 27 ms, just after ten shards were taken over, so no callback is yet held to a millisecond there. At rest hardly any turn took over 1 ms, and none over 4 ms when 20 nodes died.
-It passed the tests on real processes, but it changes how a server shares its time under overload, and had no run on the quiet machine. Try `overload --puts` and `fleet` first.
-
-**Two faults showed after the merge.**
-
-- A shard could be handed to a server that was still gathering its nodes, and puts waited 0.6 s. An owner now waits for its heir to say that it may act. Story: `NoShardIsHandedToAServerThatCouldNotYetOpenIt`.
-- With the ledger down, lookups failed if a shard's owner and standby had restarted, though they worked if both stayed dead. A server with no map did not ask the nodes, and one that did said `NO_LEDGER` before they could answer.
-  Story: `ALookupSucceedsThoughTheOwnerAndTheStandbyRestartWhileTheLedgerIsDown`.
 
 **Tests that changed.** The stories that read a head's views or absences read the view log, with the same numbers. These changed in more:
 
