@@ -244,3 +244,24 @@ The two checks leave the runs as they were, and both seeds pass with them.
 
 With these fixes, 1,000 new seeds of each of the five kinds ran, from 900000, 10900000, 20900000, 25900000 and 40900000. That is too few to show a rate.
 Only 10900776 failed. By its narration, [a holder that was away](bugs/stale-holder-tells-of-a-mended-loss.md) was the only one left to tell a new owner of the set, and named a node that had evicted its replica and then died.
+
+## With one view for the pool
+
+25,100 new seeds ran on the product of `ebe89953`. None lost an object or gave a wrong answer, and three failed a check.
+
+| From | Seeds | Failed |
+| --- | --- | --- |
+| 7000000 | 9,900 | |
+| 17000000 | 6,000 | 17005163 |
+| 23000000 | 600 | |
+| 27000000 | 600 | |
+| 47000000 | 5,000 | |
+| 57000000 | 3,000 | 57001677, 57002253 |
+
+Each was only read in its narration. None was run on the earlier design, where the same seed is another run.
+
+| Seed | The check said | The narration |
+| --- | --- | --- |
+| 17005163 | A needless repair | One holder evicted its replica before the put was acknowledged, and another was drained. No node or server failed. The cause is not known |
+| 57001677 | A needless repair | It follows a rolling restart, a wipe and `recover` |
+| 57002253 | The pool does not serve a minute after its last fault | Three nodes were unproved, and the simulated operator gave its order only at 93 s, since it declines half the time. The new generation's owners then took their shards |
