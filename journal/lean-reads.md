@@ -3,9 +3,27 @@
 **The problem.** At `fleet --scale 0.1` a read, with its share of puts, took 2.3 to 3.1 times the processor time of a bare program with the same messages. The aim was 1.5, and 0.85 of the floor's rate in `storm`.
 Half of the time was outside the kernel, so the plan was to take out allocations, timers, hops and encodings. **Both aims were missed.** No one change, of code, allocator or compiler, gained over 4%.
 
+## On 32 AMD cores that ran nothing else
+
+`60b6bf61` and `b509e7e3`, which differ only by the changes below, took turns with seeds 91 to 93. The runs were short. `bench/results/lean-reads-b509e7e3.jsonl` has their main fields. No answer was wrong, and no call late.
+
+| | Before | After |
+| --- | --- | --- |
+| `fleet --scale 0.1 --seconds 10 --against floor`, µs a read | 930, 710, 709 | 762, 683, 764 |
+| The floor's | 320, 242, 247 | 241, 231, 272 |
+| **Their ratio** | **2.91, 2.94, 2.88** | **3.16, 2.96, 2.80** |
+| Its p99 in ms; failed reads of 50,000 | 17, 11, 11; 35, 12, 29 | 14, 12, 20; 27, 26, 29 |
+| `storm --seconds 3 --rounds 1 --against floor`, share of the floor's rate | 0.76, 0.74, 0.72 | 0.77, 0.74, 0.77 |
+| `kestrel --seconds 8 --warm-up 3`, p99 in ms | 26.6, 25.8, 22.8 | 22.2, 24.6, 23.2 |
+| `slice --scale 0.25 --seconds 6`, p99 in ms | 9.8, 8.6, 8.9 | 9.4, 8.3, 8.5 |
+| Its CPU, in seconds per GB | 0.63, 0.65, 0.71 | 0.61, 0.62, 0.68 |
+
+**`fleet` shows no gain here.** The machine's host held its processors back during the first run and the last two, and that moved both programs by more than the changes could. `slice` took 3 to 5% less in each pair, which is within its range.
+The ratio is higher than the 2.4 on four cores. These runs have the faults, and spread a light load over 32 cores. We did not separate the two. The full `fleet` was not run.
+
 ## Method
 
-Unless it says otherwise, a figure is from four cores of a 32-core Intel virtual machine whose other cores were compiling. Two pools of `fleet --scale 0.05 --node-bytes 24MB --no-faults` ran at once on those cores, one of each build.
+The figures below are from four cores of a 32-core Intel virtual machine whose other cores were compiling. Two pools of `fleet --scale 0.05 --node-bytes 24MB --no-faults` ran at once on those cores, one of each build.
 A ratio is of the processor time of clients, nodes and meta servers. Two runs of one build gave 1.001 and 1.006, but single runs of the small changes scatter by 2%. Counts are callgrind's, for 80 ranges of 585 bytes over TCP. The machine has no hardware counters.
 
 ## Where the time goes
