@@ -376,6 +376,19 @@ It passed the tests on real processes, but it changes how a server shares its ti
 
 So the deaths now cost next to nothing, and what was left began with the takeover, 2 s later. Its bytes were lookups, at 30 to 73 MB a second with no more messages, which fits the canvass. And the map was fetched up to 11,000 times in one second.
 
+**What has run.** All 5,920 stories passed just before it was merged, and [the seeds](seeds.md) show no loss and no wrong answer. Of 6,200 more, three with lost ledgers failed. 50001462 and 50001765 are needless repairs, and were not traced.
+In 50001497 the simulated operator gave its order 45 s into the check's minute, and the pool needed 15 s more. The ledgers and disks of `217af9ec`, `af5ea743` and `63604b1b` open in `test_stored_data.py`, and `stories/ledger/upgrade.cc` upgrades with kept memory.
+A live pool of `63604b1b`, with five nodes, disks, kept memory and removes behind an absent node, served 4 s after its upgrade, and all 200 keys were right.
+
+**Next steps.**
+
+1. Make a takeover cheap. Each heir attaches every node and takes its inventory, even with a whole mirror and a current node.
+2. Let an heir answer from its own mirror while it attaches. `Standby::AskNodes` canvasses every node once that mirror is 3 s old, which is a second into the takeover. That was read, and not measured.
+3. Send a client what has changed in the map, or have it ask one server.
+4. Have a node send its heartbeat each second to two servers, and to the rest only with news. No safety rule depends on which server answers, but the limits of silence must follow **(not modelled)**. Idle messages would fall from 2NM to about 4N.
+5. Fence a server whose large writes to the ledger are lost, as one that cannot read is fenced.
+6. Put a server's orderly leaving in the model. It lacks that, and so missed the one wrong answer that a review found: a server that had left the map unawares went on granting.
+
 ## Runs
 
 One view had no violation in 80,000 new seeds, from 1,000,000. They had 1.3 million removes, 25,242 drills that kill the ledger and a server in the middle of a change, 11,518 rollbacks and 14,549 drills of `recover`.
