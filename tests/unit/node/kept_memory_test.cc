@@ -122,7 +122,12 @@ struct Process {
   std::string attributes = "attributes";  // Of the next put.
   KeptMemory saved;
   std::shared_ptr<Arena> arena;
-  Store store{arena, {.on_loss = [] {}, .on_wanted = [](const Version&) {}, .now = [this] { return now; }}};
+  std::function<size_t()> trim_heap = storage::TrimHeap;
+  Store store{arena,
+              {.on_loss = [] {},
+               .on_wanted = [](const Version&) {},
+               .now = [this] { return now; },
+               .trim_heap = [this] { return trim_heap(); }}};
 };
 
 struct Settings {
@@ -336,6 +341,8 @@ TEST(KeptMemory, TheSampleOfVersion1Opens) {
 TEST(KeptRecords, ARestartKeepsTheSlabsThatTheAllowanceHadBorrowed) {
   constexpr uint64_t kSmall = 200'000, kLarge = 2000;
   Process before(256 * kMiB), after(256 * kMiB);
+  // The real measure has both stores' heaps and a sanitizer's, which would pass for holes.
+  before.trim_heap = after.trim_heap = [] { return size_t{0}; };
   for (uint64_t number = 1; number <= kSmall; ++number) ASSERT_TRUE(before.Put(number, 1));
   before.attributes.assign(30'000, 'a');
   for (uint64_t number = 1; number <= kLarge; ++number) ASSERT_TRUE(before.Put(kSmall + number, 1));
