@@ -376,6 +376,8 @@ It passed the tests on real processes, but it changes how a server shares its ti
 
 So the deaths now cost next to nothing, and what was left began with the takeover, 2 s later. Its bytes were lookups, at 30 to 73 MB a second with no more messages, which fits the canvass. And the map was fetched up to 11,000 times in one second.
 
+With the new admission and budgets too, [0.48 to 0.74% of reads fail](where-the-time-goes.md#600-hosts-on-32-cores-with-one-view), nearly all in the takeover.
+
 **What has run.** All 5,920 stories passed just before it was merged, and [the seeds](seeds.md) show no loss and no wrong answer. Of 6,200 more, three with lost ledgers failed. 50001462 and 50001765 are needless repairs, and were not traced.
 In 50001497 the simulated operator gave its order 45 s into the check's minute, and the pool needed 15 s more. The ledgers and disks of `217af9ec`, `af5ea743` and `63604b1b` open in `test_stored_data.py`, and `stories/ledger/upgrade.cc` upgrades with kept memory.
 A live pool of `63604b1b`, with five nodes, disks, kept memory and removes behind an absent node, served 4 s after its upgrade, and all 200 keys were right.

@@ -189,3 +189,34 @@ The clocks had been set 14 minutes earlier. Going by the puts that each of those
 | A lookup before most reads, at a server that also does that work | The longest phase in 93 to 100% of the slowest hits on one machine, and in 57 to 68% on many |
 | The cost of a read | 930 µs, against a limit of 210 to 240, where 32 cores allow 640 |
 | The machines that we can borrow | At most 500, on which a bare echo's p99 at peak is over the target |
+
+## 600 hosts on 32 cores, with one view
+
+```sh
+sudo bench/machines/time_table.py run fleet --rate 25000 --seconds 30 --seed 81    # and 82 and 83
+```
+
+The two builds ran in turns on 32 quiet AMD EPYC cores. The later has [one view](membership.md), the new admission and budgets, and the leaner read, and its benchmark takes a refusal on the caller's thread. Each cell has the three seeds.
+The earlier did worse than in the first table: with seeds 82 and 83 it collapsed before the faults, and each of its runs had a warning. No read was wrong or late in either.
+
+| | `f7816245` | `9426256b` |
+| --- | --- | --- |
+| Failed reads | 46%, 63%, 79% | **0.48%, 0.74%, 0.51%** |
+| Failed puts | 40%, 59%, 80% | 0, 2 and 0, of 37,000 |
+| A read's p50, ms | 64, 250, 250 | 2.3, 1.9, 1.9 |
+| Its p99, ms | 252, 252, 252 | 121, 162, 124 |
+| Seconds whose p99 was over 50 ms, of 30 | 23, 27, 30 | 5, 3, 3 |
+| 90% of the hosts read well, from the faults, s | Never | 5, 5, 5 |
+| The pool serves, s | 8.8, 8.7, 8.3 | 6.5, 6.4, 6.6 |
+| A typical hit's lookup, ms | 3.6, 5.1, 74 | 0.82, 0.68, 0.65 |
+| The lookup of the slowest 1%, ms | 210, 236, 240 | 124, 131, 122 |
+| Cores: clients | 7.8, 6.8, 5.4 | 8.0, 7.9, 7.7 |
+| Nodes | 14.5, 15.9, 16.7 | 9.2, 8.9, 8.8 |
+| Meta servers | 5.2, 5.2, 5.1 | 4.9, 4.8, 4.7 |
+| etcd | 0.85, 0.76, 0.76 | 0.94, 0.96, 0.96 |
+| The machine is idle, % | 5, 5, 4 | 17, 19, 20 |
+| Meta servers' messages in the median second, thousands | 175, 200, 203 | 115, 114, 114 |
+| Their most MB in a second | 298, 318, 304 | 90, 90, 102 |
+
+**The collapse is gone, but the target of 0.01% and 50 ms in every second is missed.** No read failed before the faults. Over 99% of the failures came in the three seconds that began with the takeover, 2 s after the kills, and all of the slowest 1% came after the faults.
+In the takeover's first second the servers sent 7,000 to 10,200 maps, which were 34 to 50 MB, and 12 to 29 MB of lookups to the nodes. So the takeover is the bottleneck now: see [the next steps](membership.md#where-it-stands). The full rate was not run again.
