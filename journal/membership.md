@@ -378,6 +378,9 @@ So the deaths now cost next to nothing, and what was left began with the takeove
 
 With the new admission and budgets too, [0.48 to 0.74% of reads fail](where-the-time-goes.md#600-hosts-on-32-cores-with-one-view), nearly all in the takeover.
 
+`wide --seconds 30 --seed 81` ran once with each build. At `9426256b` its 2,000 nodes served after 14.0 s, and none of the survivors' 14,185 reads failed when a third died. Their worst second's p99 was 67 ms, and a meta server took 0.18 of a core, where the target is 0.1.
+`f7816245` had not ended after 110 s. `limp` was tried three times with each, but was given only 100 s, which is too little, so it has no figure.
+
 **What has run.** All 5,920 stories passed just before it was merged, and [the seeds](seeds.md) show no loss and no wrong answer. Of 6,200 more, three with lost ledgers failed. 50001462 and 50001765 are needless repairs, and were not traced.
 In 50001497 the simulated operator gave its order 45 s into the check's minute, and the pool needed 15 s more. The ledgers and disks of `217af9ec`, `af5ea743` and `63604b1b` open in `test_stored_data.py`, and `stories/ledger/upgrade.cc` upgrades with kept memory.
 A live pool of `63604b1b`, with five nodes, disks, kept memory and removes behind an absent node, served 4 s after its upgrade, and all 200 keys were right.
