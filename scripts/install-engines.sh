@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
 # Makes .venv-engines: torch, transformers and the engines, to run on the CPU, beside the Python package in build/.
 # With --lock, first works out scripts/deps/engines.lock again from engines.in and engines-bare.in.
+# With --all-releases, adds the releases that only `make test-releases` runs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 venv=.venv-engines
 lock=scripts/deps/engines.lock
-newest_vllm=0.36.0
+releases=(vllm==0.36.0)
+[ "${1:-}" != --all-releases ] || releases+=(vllm==0.{31,33,34,35}.0 sglang=={0.5.23,1.0.2})
 # By itself uv trusts only the authorities built into it, and so fails behind a proxy that apt and pip accept.
 uv=("$venv/bin/uv" --tls-ca-store system)
 
@@ -29,17 +31,18 @@ if ! cmp -s "$lock" "$venv/installed.lock"; then
 fi
 site=$("$venv/bin/python" -c 'import site; print(site.getsitepackages()[0])')
 
-# The newest vLLM has no build for the CPU. It gets a folder of its own, with links to the kernels of the
-# release that has one. tests/engines/harness/plugins/ supplies the rest.
-newest=$venv/vllm-newest
-if [ ! -e "$newest/$newest_vllm" ]; then
-  echo "Installing into $newest: vllm==$newest_vllm"
-  rm -rf "$newest"
+# Other releases get a folder each. Few of vLLM's have a build for the CPU, so they get links to the kernels
+# of the one above. tests/engines/harness/plugins/ supplies the rest.
+for release in "${releases[@]}"; do
+  folder=$venv/${release/==/-}
+  [ ! -e "$folder/installed" ] || continue
+  echo "Installing into $folder: $release"
+  rm -rf "$folder"
   UV_HTTP_TIMEOUT=300 "${uv[@]}" pip install --quiet --python "$venv/bin/python" --compile-bytecode \
-    --no-deps --target "$newest" "vllm==$newest_vllm"
-  ln -s "$site"/vllm/_C*.so "$newest/vllm/"
-  touch "$newest/$newest_vllm"
-fi
+    --no-deps --target "$folder" "$release"
+  [ ! -d "$folder/vllm" ] || ln -s "$site"/vllm/_C*.so "$folder/vllm/"
+  touch "$folder/installed"
+done
 
 # What `pip install .` would give the engines, without compiling the client again: its path and entry points.
 echo "$PWD/${PACKAGE_FOLDER:-build/python}" > "$site/rangewell.pth"

@@ -14,7 +14,7 @@ from rangewell.kv.hybrid import Group, Hit, HybridCache
 from rangewell.kv.layout import Layout
 from rangewell.kv.paged import PagedMemory
 from rangewell.kv.policy import LoadPolicy
-from rangewell.kv.prompt import Prompt
+from rangewell.kv.prompt import Prompt, key_prefix
 from rangewell.kv.state import Pages, State, Tensors
 from rangewell.kv.tree import Match, Piece
 
@@ -32,4 +32,5 @@ __all__ = [
     "Prompt",
     "State",
     "Tensors",
+    "key_prefix",
 ]

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import rangewell
+from rangewell.kv import reasons
 from rangewell.kv.layout import Layout
 from rangewell.kv.paged import PagedState
 from rangewell.kv.policy import LoadPolicy
@@ -30,6 +31,8 @@ _MAX_KEYS_IN_A_STAT = 1 << 16
 _MAX_BUFFERS_IN_A_READ = 1 << 16  # Within a call's limits on both objects and buffers.
 _MAX_RUNS_IN_A_CALL = 1 << 22  # A call's limit on the stretches of memory in those buffers.
 _BASE_LOAD_TIMEOUT = 5.0
+
+_Failed = Callable[[rangewell.Error], object]
 
 
 class _Read(NamedTuple):
@@ -66,10 +69,11 @@ class PrefixCache:
         pieces: list[Piece] = []
         first = operator.index(start) // self.layout.block_tokens
         try:
-            self._follow(prompt, pieces, time.monotonic() + timeout, first, fail_fast=True)
+            reason = self._follow(prompt, pieces, time.monotonic() + timeout, first, fail_fast=True)
         except rangewell.Error as error:
             self._warnings.warn("A match in Rangewell stopped early", error)
-        return Match(self.layout, prompt, tuple(pieces), first)
+            reason = reasons.reason_of(error)
+        return Match(self.layout, prompt, tuple(pieces), first, reason)
 
     def locate(self, prompt: Prompt, *, by_node: bool = False, timeout: float = 1.0) -> dict[str, int]:
         """For each host that holds some of the prefix that `match` would find, how many of its tokens.
@@ -95,6 +99,7 @@ class PrefixCache:
         stop: int | None = None,
         timeout: float | None = None,
         on_layer: Callable[[int], object] | None = None,
+        on_failure: _Failed = lambda _: None,
     ) -> int:
         """Loads the matched tokens from `start` to `stop`, which are multiples of the block size.
 
@@ -103,7 +108,8 @@ class PrefixCache:
         `timeout` grows with the size of the load.
 
         `on_layer(i)` is called in order, on this thread, when layer i of all those tokens has landed. If the
-        load then comes up short, the remaining layers are never announced.
+        load then comes up short, the remaining layers are never announced. `on_failure` is given the error
+        of each read that fails. The last one says why a load came up short.
         """
         self._check(match.prompt, match.layout)
         size = self.layout.block_tokens
@@ -124,7 +130,7 @@ class PrefixCache:
         layers = LayerProgress(layer_bytes, on_layer) if on_layer else None
         good = start
         try:
-            done = self._read_in_order(reads, time.monotonic() + timeout, layers)
+            done = self._read_in_order(reads, time.monotonic() + timeout, layers, on_failure)
             good = stop if done == len(reads) else starts[done]
         finally:
             if good < stop and isinstance(into, PagedState):
@@ -140,11 +146,13 @@ class PrefixCache:
         *,
         match: Match | None = None,
         timeout: float = 30.0,
+        ttl: float | None = None,
         on_copied: Callable[[], object] | None = None,
     ) -> int:
         """Stores the blocks that the pool lacks, and returns how many tokens that was.
 
         Passing a recent `match` of this prompt, or of its beginning, saves looking those objects up again.
+        With a `ttl`, the blocks that it stores expire after so many seconds.
 
         `on_copied()` is called once, even if the save fails, as soon as `state` may be changed. On a GPU that
         is when the last object has been copied to the host, before it is sent. If another writer then turns
@@ -152,11 +160,13 @@ class PrefixCache:
         """
         lent = Lent(state, on_copied)
         try:
-            return self._save(prompt, lent, match, timeout)
+            return self._save(prompt, lent, match, timeout, ttl)
         finally:
             lent.give_back()
 
-    def _save(self, prompt: Prompt, state: Lent, match: Match | None, timeout: float) -> int:
+    def _save(
+        self, prompt: Prompt, state: Lent, match: Match | None, timeout: float, ttl: float | None
+    ) -> int:
         self._check(prompt, self.layout)
         deadline = time.monotonic() + timeout
         if match is None:
@@ -172,8 +182,8 @@ class PrefixCache:
         chain = [piece.key for piece in pieces]
         start = pieces[-1].stop if pieces else match.first_block if match else 0
         while start < len(prompt.ids) and not state.given_back:
-            if blocks := self._put_next(prompt, state, start, deadline):
-                chain.append(self.layout.key(prompt.ids[start]))
+            if blocks := self._put_next(prompt, state, start, deadline, ttl):
+                chain.append(self._key(prompt, start))
                 stored += blocks
                 start += blocks
                 continue
@@ -184,7 +194,7 @@ class PrefixCache:
                 chain += [piece.key for piece in pieces[found:]]
                 start = pieces[-1].stop
             elif (fruitless := fruitless + 1) == _MAX_FRUITLESS_PUTS:
-                key = self.layout.key(prompt.ids[start])
+                key = self._key(prompt, start)
                 raise rangewell.Unavailable(f"{key} exists but holds no attention state: remove it")
         state.give_back()
         # Losing an object strands all that follow it, and an engine that has a popular prefix in its own
@@ -209,8 +219,8 @@ class PrefixCache:
 
     def _follow(
         self, prompt: Prompt, pieces: list[Piece], deadline: float, start: int = 0, *, fail_fast: bool = False
-    ) -> None:
-        """Appends the objects that hold the prompt from block `start` on."""
+    ) -> str:
+        """Appends the objects that hold the prompt from block `start` on. Says why they end early, if so."""
         ids = prompt.ids
         answers: dict[int, rangewell.ObjectInfo | rangewell.Error] = {}
         ahead = LookAhead()
@@ -220,7 +230,7 @@ class PrefixCache:
                 guesses = self._boundaries.guess(ids, start)
                 guesses += range(guesses[-1] + 1, len(ids))[: ahead.blocks()]
                 ask = [at for at in guesses if at not in answers][:most_keys]
-                keys = [self.layout.key(ids[at]) for at in ask]
+                keys = [self._key(prompt, at) for at in ask]
                 try:
                     answers.update(zip(ask, self._look_up(keys, deadline, fail_fast), strict=True))
                 except ValueError as error:
@@ -233,15 +243,19 @@ class PrefixCache:
                 raise info
             if isinstance(info, rangewell.Error) or not self._begins_with(info, ids[start]):
                 self._boundaries.forget(ids[start])
-                return
+                return reasons.reason_of(info) if isinstance(info, rangewell.Error) else reasons.ERROR
             stop = start + shared_blocks(ids, start, info.attributes)
             if self._boundaries.remember(info.attributes):
                 ahead.found_unseen(stop - start)
             blocks = len(info.attributes) // ID_BYTES
             pieces.append(
-                Piece(self.layout.key(ids[start]), info.version, blocks, start, stop, tuple(info.holders))
+                Piece(self._key(prompt, start), info.version, blocks, start, stop, tuple(info.holders))
             )
             start = stop
+        return ""
+
+    def _key(self, prompt: Prompt, block: int) -> str:
+        return self.layout.key(prompt.ids[block], prompt.key_prefix)
 
     def _look_up(
         self, keys: list[str], deadline: float, fail_fast: bool
@@ -278,9 +292,11 @@ class PrefixCache:
         # The version is named because the key may by now hold another continuation.
         return rangewell.ObjectRead(piece.key, ranges, into.buffers(self.layout, first, end), piece.version)
 
-    def _read_in_order(self, reads: Sequence[_Read], deadline: float, layers: LayerProgress | None) -> int:
+    def _read_in_order(
+        self, reads: Sequence[_Read], deadline: float, layers: LayerProgress | None, failed: _Failed
+    ) -> int:
         """Returns how many of `reads`, counted from the first, are complete."""
-        done = self._try_read(reads, deadline, layers) if reads else 0
+        done = self._try_read(reads, deadline, failed, layers) if reads else 0
         # Reading again would write over layers that the engine has been told it may use.
         if len(reads) == 1 or (layers is not None and layers.announced):
             return done
@@ -289,13 +305,15 @@ class PrefixCache:
         count = (len(reads) - done + 1) // 2
         while count and done < len(reads) and time.monotonic() < deadline:
             tried = reads[done : done + count]
-            complete = self._try_read(tried, deadline)
+            complete = self._try_read(tried, deadline, failed)
             done += complete
             if complete < len(tried):
                 count = len(tried) // 2
         return done
 
-    def _try_read(self, reads: Sequence[_Read], deadline: float, layers: LayerProgress | None = None) -> int:
+    def _try_read(
+        self, reads: Sequence[_Read], deadline: float, failed: _Failed, layers: LayerProgress | None = None
+    ) -> int:
         count = max(1, _MAX_BUFFERS_IN_A_READ // self.layout.layers)  # An object has one for each layer.
         for first, call in _in_calls(reads, count):
             try:
@@ -308,34 +326,38 @@ class PrefixCache:
                 )
             except rangewell.Error as error:
                 self._warnings.warn("A load from Rangewell failed", error)
+                failed(error)
                 return first + error.complete_objects
         return len(reads)
 
-    def _put_next(self, prompt: Prompt, state: Lent, start: int, deadline: float) -> int:
+    def _put_next(self, prompt: Prompt, state: Lent, start: int, deadline: float, ttl: float | None) -> int:
         """Stores as many blocks from `start` as suit one object. Returns how many, or 0 if its key exists."""
         most_blocks = self._most_blocks_in_a_call(state.borrowed)
         blocks = min(self._object_blocks(deadline), most_blocks, len(prompt.ids) - start)
         try:
-            return blocks if self._put(prompt, state, start, start + blocks, deadline) else 0
+            return blocks if self._put(prompt, state, start, start + blocks, deadline, ttl) else 0
         except ValueError:
             # The pool refuses an object that its nodes can't hold, and they may have been replaced.
             self._object_size.refresh(_left(deadline))
             if self._object_blocks(deadline) >= blocks:
                 raise
-            return self._put_next(prompt, state, start, deadline)
+            return self._put_next(prompt, state, start, deadline, ttl)
 
     def _object_blocks(self, deadline: float) -> int:
         fitting = self._object_size.limit(_left(deadline)) // self.layout.block_bytes
         return max(1, min(fitting, _MAX_OBJECT_BLOCKS))
 
-    def _put(self, prompt: Prompt, state: Lent, start: int, stop: int, deadline: float) -> bool:
+    def _put(
+        self, prompt: Prompt, state: Lent, start: int, stop: int, deadline: float, ttl: float | None
+    ) -> bool:
         listed = b"".join(prompt.ids[start:stop])
         data = state.buffers(self.layout, start, stop)
         try:
             stored = self._pool.put(
-                self.layout.key(prompt.ids[start]),
+                self._key(prompt, start),
                 data,
                 attributes=listed,
+                ttl=ttl,
                 timeout=_left(deadline),
                 on_copied=state.give_back if stop == len(prompt.ids) else None,
             )

@@ -16,12 +16,13 @@ import time
 from collections.abc import Callable, Sequence
 
 import rangewell
+from rangewell.kv import reasons
 from rangewell.kv.cache import PrefixCache
 from rangewell.kv.layout import Layout
 from rangewell.kv.link import seconds_until
 from rangewell.kv.prompt import Prompt
 from rangewell.kv.state import State, Tensors
-from rangewell.kv.tree import Match
+from rangewell.kv.tree import Match, Piece
 
 # These bound the lookups that a match spends on a prompt whose windows have been evicted.
 _MAX_CHECKPOINTS_TRIED = 4
@@ -58,6 +59,14 @@ class Hit:
     shared_tokens: int = 0
     """How far an earlier request shared this prompt. If that is past `tokens`, save a checkpoint there."""
     matches: dict[Layout, Match] = dataclasses.field(default_factory=dict)
+    reason: str = dataclasses.field(default="", compare=False)
+    """Why it does not reach the prompt's last whole block, as in reasons.py."""
+    missing_key: str = dataclasses.field(default="", compare=False)
+
+    @property
+    def pieces(self) -> list[Piece]:
+        """The objects that it needs."""
+        return [piece for match in self.matches.values() for piece in match.pieces]
 
 
 def alignment_of(groups: Sequence[Group]) -> int:
@@ -87,27 +96,38 @@ class HybridCache:
     def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Hit:
         deadline = time.monotonic() + timeout
         shared = prompt.tokens
-        checkpoints: list[int] = []
-        if self._windows:
-            checkpoints = self._checkpoints(prompt, deadline)
-            shared = max(checkpoints, default=0)
-        matches = {}
-        for group in self._full:
-            matches[group.layout] = self._match(group, prompt, 0, shared, deadline)
-            shared = matches[group.layout].blocks * group.block_tokens
         shared -= shared % self._index.block_tokens
+        matches = {}
+        why = "", ""  # Of the last match that came up short.
+        for group in [self._index, *self._full] if self._windows else self._full:
+            match = matches[group.layout] = self._match(group, prompt, 0, shared, deadline)
+            shared = match.blocks * group.block_tokens
+            why = (match.reason, match.missing_key) if match.reason else why
+        shared -= shared % self._index.block_tokens
+        checkpoints = self._checkpoints(matches[self._index.layout]) if self._windows else []
 
         candidates = [shared, *(tokens for tokens in reversed(checkpoints) if tokens < shared)]
         for tokens in filter(None, candidates[:_MAX_CHECKPOINTS_TRIED]):
             for group in self._windows:
-                matches[group.layout] = self._match_window(group, prompt, tokens, checkpoints, deadline)
-                if matches[group.layout].blocks < group.blocks_needed(tokens).stop:
+                match = matches[group.layout] = self._match_window(
+                    group, prompt, tokens, checkpoints, deadline
+                )
+                if match.blocks < group.blocks_needed(tokens).stop:
+                    why = match.reason, match.missing_key
                     break
             else:
-                return Hit(tokens, shared, matches)
-        return Hit(0, shared)
+                return Hit(tokens, shared, matches, *why)
+        return Hit(0, shared, {}, *why)
 
-    def load(self, hit: Hit, states: Sequence[State], *, start: int = 0, timeout: float = 5.0) -> int:
+    def load(
+        self,
+        hit: Hit,
+        states: Sequence[State],
+        *,
+        start: int = 0,
+        timeout: float = 5.0,
+        on_failure: Callable[[rangewell.Error], object] = lambda _: None,
+    ) -> int:
         """Loads what each group needs to resume at the hit, less the blocks before token `start`.
 
         Returns the token at which the prompt can be resumed, between `start` and `hit.tokens`.
@@ -124,6 +144,7 @@ class HybridCache:
                 start=blocks.start * size,
                 stop=blocks.stop * size,
                 timeout=seconds_until(deadline),
+                on_failure=on_failure,
             )
             good = loaded // size * group.block_tokens
             good -= good % self._index.block_tokens
@@ -138,6 +159,7 @@ class HybridCache:
         checkpoints: Sequence[int],
         *,
         timeout: float = 30.0,
+        ttl: float | None = None,
         on_copied: Callable[[], object] | None = None,
     ) -> list[int]:
         """Stores what the pool lacks to resume at each checkpoint. Returns the new blocks of each group.
@@ -146,7 +168,10 @@ class HybridCache:
         `on_copied()` says that those may be changed. A save that fails may end without calling it.
         """
         deadline = time.monotonic() + timeout
-        known = sorted({*self._checkpoints(prompt, deadline), *checkpoints}) if self._windows else []
+        known = []
+        if self._windows:
+            index = self._match(self._index, prompt, 0, prompt.tokens, deadline)
+            known = sorted({*self._checkpoints(index), *checkpoints})
         stored = dict.fromkeys(self._groups, 0)
         for group, state in zip(self._groups, states, strict=True):
             for tokens in checkpoints[-1:] if group.reach is None else checkpoints:
@@ -161,19 +186,19 @@ class HybridCache:
                     state,
                     match=match,
                     timeout=deadline - time.monotonic(),
+                    ttl=ttl,
                     on_copied=on_copied if last else None,
                 )
         for tokens in checkpoints if self._windows else ():
             marks = prompt_for(self._index, prompt, tokens)
             self._caches[self._index].save(
-                marks, Tensors([bytes(marks.tokens)]), timeout=deadline - time.monotonic()
+                marks, Tensors([bytes(marks.tokens)]), timeout=deadline - time.monotonic(), ttl=ttl
             )
         return [tokens // group.layout.block_tokens for group, tokens in stored.items()]
 
-    def _checkpoints(self, prompt: Prompt, deadline: float) -> list[int]:
+    def _checkpoints(self, index: Match) -> list[int]:
         """Where earlier requests left checkpoints or parted from this prompt, in rising order."""
-        match = self._match(self._index, prompt, 0, prompt.tokens, deadline)
-        return [piece.stop * self._index.block_tokens for piece in match.pieces]
+        return [piece.stop * self._index.block_tokens for piece in index.pieces]
 
     def _match_window(
         self, group: Group, prompt: Prompt, tokens: int, checkpoints: list[int], deadline: float
@@ -184,11 +209,14 @@ class HybridCache:
         windows = [group.blocks_needed(each) for each in (tokens, *checkpoints)]
         starts = {edge for window in windows for edge in (window.start, window.stop)}
         nearby = [start for start in starts if needed.start - len(needed) < start <= needed.start]
+        reason = reasons.NEW
         for start in sorted(nearby, reverse=True)[:_MAX_CHAINS_TRIED]:
             match = self._match(group, prompt, start, tokens, deadline)
             if match.blocks > needed.start:
                 return match
-        return Match(group.layout, prompt_for(group, prompt, tokens), (), needed.start)
+            if reason == reasons.NEW:  # Most of these keys are guesses, which nobody has ever put.
+                reason = match.reason or reason
+        return Match(group.layout, prompt_for(group, prompt, tokens), (), needed.start, reason)
 
     def _match(self, group: Group, prompt: Prompt, first_block: int, tokens: int, deadline: float) -> Match:
         return self._caches[group].match(
@@ -203,4 +231,5 @@ def prompt_for(group: Group, prompt: Prompt, tokens: int) -> Prompt:
     step, rest = divmod(group.block_tokens, prompt.block_tokens)
     if rest:
         raise ValueError(f"the prompt's blocks of {prompt.block_tokens} don't divide {group.block_tokens}")
-    return Prompt(prompt.ids[step - 1 : tokens // prompt.block_tokens : step], group.layout.block_tokens)
+    ids = prompt.ids[step - 1 : tokens // prompt.block_tokens : step]
+    return Prompt(ids, group.layout.block_tokens, prompt.key_prefix)

@@ -6,6 +6,8 @@ import hashlib
 import json
 import operator
 
+from rangewell.kv.prompt import SHARED_KEYS
+
 # Part of every key. Raise it when objects or their attributes change shape, so that old ones never match.
 _FORMAT = 1
 
@@ -46,9 +48,9 @@ class Layout:
         """One block in all layers."""
         return self.page_bytes * self.layers
 
-    def key(self, block_id: bytes) -> str:
-        """The key of the object that begins with this block."""
-        return f"kv/{self._fingerprint}/{block_id.hex()}"
+    def key(self, block_id: bytes, prefix: str = SHARED_KEYS) -> str:
+        """The key of the object that begins with this block. `prefix` is its prompt's `key_prefix`."""
+        return f"{prefix}{self._fingerprint}/{block_id.hex()}"
 
     @functools.cached_property
     def _fingerprint(self) -> str:

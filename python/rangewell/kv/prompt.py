@@ -9,6 +9,17 @@ import struct
 from collections.abc import Iterable, Sequence
 
 ID_BYTES = 16
+SHARED_KEYS = "kv/"
+
+
+def key_prefix(tenant: str) -> str:
+    """What the keys of all that tenant's state begin with, whatever the model. In vLLM it is a `cache_salt`.
+
+    So `pool.clear(prefix=key_prefix(tenant))` erases that state, and no other.
+    """
+    if not isinstance(tenant, str) or not tenant:
+        raise ValueError(f"a tenant, or cache_salt, is a string that is not empty, unlike {tenant!r}")
+    return f"salt-{hashlib.sha256(tenant.encode(errors='surrogatepass')).hexdigest()[:32]}/"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -17,6 +28,7 @@ class Prompt:
 
     ids: tuple[bytes, ...]
     block_tokens: int
+    key_prefix: str = SHARED_KEYS
 
     @classmethod
     def from_tokens(
@@ -25,7 +37,7 @@ class Prompt:
         """Tokens after the last whole block are left out."""
         starts = range(0, len(tokens) - block_tokens + 1, block_tokens)
         blocks = (struct.pack(f"<{block_tokens}q", *tokens[at : at + block_tokens]) for at in starts)
-        return cls(_chain(["tokens", adapter, tenant], blocks), block_tokens)
+        return cls._chain("tokens", blocks, block_tokens, adapter, tenant)
 
     @classmethod
     def from_hashes(
@@ -33,17 +45,18 @@ class Prompt:
     ) -> Prompt:
         """From an engine's own hashes, one a block from the first on. They need not be chained."""
         blocks = (b"b" + each if isinstance(each, bytes) else b"i%d" % each for each in hashes)
-        return cls(_chain(["hashes", adapter, tenant], blocks), block_tokens)
+        return cls._chain("hashes", blocks, block_tokens, adapter, tenant)
 
     @property
     def tokens(self) -> int:
         return len(self.ids) * self.block_tokens
 
-
-def _chain(salt: list[str], blocks: Iterable[bytes]) -> tuple[bytes, ...]:
-    link = hashlib.blake2b(json.dumps(salt).encode(), digest_size=ID_BYTES, person=b"salt").digest()
-    ids = []
-    for block in blocks:
-        link = hashlib.blake2b(link + block, digest_size=ID_BYTES).digest()
-        ids.append(link)
-    return tuple(ids)
+    @classmethod
+    def _chain(cls, kind: str, blocks: Iterable[bytes], size: int, adapter: str, tenant: str) -> Prompt:
+        salt = json.dumps([kind, adapter, tenant]).encode()
+        link = hashlib.blake2b(salt, digest_size=ID_BYTES, person=b"salt").digest()
+        ids = []
+        for block in blocks:
+            link = hashlib.blake2b(link + block, digest_size=ID_BYTES).digest()
+            ids.append(link)
+        return cls(tuple(ids), size, key_prefix(tenant) if tenant else SHARED_KEYS)

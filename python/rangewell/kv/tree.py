@@ -33,6 +33,7 @@ class Match:
     prompt: Prompt
     pieces: tuple[Piece, ...]
     first_block: int = 0  # The match says nothing of the blocks before this one.
+    reason: str = dataclasses.field(default="", compare=False)  # Why it ends early: see reasons.py.
 
     @property
     def blocks(self) -> int:
@@ -41,6 +42,12 @@ class Match:
     @property
     def tokens(self) -> int:
         return self.blocks * self.layout.block_tokens
+
+    @property
+    def missing_key(self) -> str:
+        """The key at which the match ended, if the prompt goes on."""
+        ids = self.prompt.ids
+        return self.layout.key(ids[self.blocks], self.prompt.key_prefix) if self.blocks < len(ids) else ""
 
 
 def shared_blocks(ids: Sequence[bytes], start: int, listed: bytes) -> int:

@@ -42,11 +42,16 @@ class Prompts:
         return max(min(tokens - max(self.lookahead, 1), self.known_tokens(request) - self.lookahead), 0)
 
     def prompt_of(self, request: Request, tokens: int) -> kv.Prompt:
-        # vLLM's hashes already cover the tenant's cache_salt, images and embeddings.
+        # vLLM's hashes cover images and embeddings. They cover the cache_salt too, but don't show it.
         step = self.block_tokens // self.hash_tokens
         hashes = request.block_hashes[step - 1 : tokens // self.hash_tokens : step]
         adapter = self.adapter_of(request)
-        return kv.Prompt.from_hashes(hashes, self.block_tokens, adapter=adapter.digest if adapter else "")
+        return kv.Prompt.from_hashes(
+            hashes,
+            self.block_tokens,
+            adapter=adapter.digest if adapter else "",
+            tenant=request.cache_salt or "",
+        )
 
     def adapter_of(self, request: Request) -> Adapter | None:
         return self.adapters.find(request.lora_request)

@@ -201,6 +201,17 @@ def test_another_adapter_or_tenant_never_matches(cache):
         assert match(cache, blocks(1, 2), adapter=adapter, tenant=tenant).blocks == 0
 
 
+def test_the_keys_of_a_tenants_state_show_it_and_no_others_do(pool, cache):
+    for tenant in ("", "alice", "alice/"):
+        save(cache, blocks(1), tenant=tenant)
+        save(cache, blocks(1, 2), tenant=tenant)
+    hers = {piece.key for piece in match(cache, blocks(1, 2), tenant="alice").pieces}
+    assert len(hers) == 2 and set(pool.keys(kv.key_prefix("alice"))) == hers
+    assert "alice" not in kv.key_prefix("alice")
+    with pytest.raises(ValueError, match="not empty"):
+        kv.key_prefix("")
+
+
 def test_an_engines_own_hashes_match_only_after_the_same_beginning(cache):
     state = kv.Tensors(list(true_state(blocks(1, 2, 3))))
     cache.save(kv.Prompt.from_hashes([b"a", 2, 3], BLOCK), state)

@@ -28,8 +28,8 @@ WORKER_APART = "--distributed-executor-backend=mp"
 def environment_for(release: str, folder: Path, *plugins: str, interpreted: bool = False) -> dict[str, str]:
     """The variables that make `import vllm` give that release. It may write in `folder`."""
     path, variables = [], {}
-    if release == NEWEST_RELEASE:
-        path = [Path(sys.prefix, "vllm-newest")]
+    if release != CPU_RELEASE:
+        path = [Path(sys.prefix, f"vllm-{release}.0")]
         # With one cache, each release would replace what the other has learnt of a model's class.
         variables = {"VLLM_TARGET_DEVICE": "cpu", "VLLM_CACHE_ROOT": str(path[0] / "cache")}
         if interpreted:
