@@ -9,10 +9,11 @@ VENV_PYTHON := .venv/bin/python
 ON_WHEEL := PYTHONPATH=$(CURDIR)/build-wheel/installed RANGEWELL_BUILD=$(CURDIR)/build-wheel/installed
 # Slow tests lie next to each other. Without stealing, one worker gets them all.
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
+ENGINE_TESTS := .venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-engines bench-lmcache figures test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
-.PHONY: openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
+.PHONY: test-releases openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
 .PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator test-tsan-seeds test-tsan-stories tidy-new
 .NOTPARALLEL:
@@ -64,7 +65,13 @@ test: test-deps compile ## Run the C++ tests, then those on pools of real proces
 
 test-engines: compile-package ## Test with real engines, which it installs in .venv-engines (8 GB)
 	@scripts/install-engines.sh
-	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
+	$(ENGINE_TESTS) tests/engines
+
+test-releases: compile-package ## Run the engines' tests on their other releases, which take 3 GB more
+	@scripts/install-engines.sh --all-releases
+	for release in 0.33 0.34 0.35; do TEST_VLLM=$$release $(ENGINE_TESTS) tests/engines -k $$release || exit; done
+	TEST_SGLANG=1.0.2 $(ENGINE_TESTS) tests/engines -k sglang
+	TEST_VLLM=0.31 TEST_SGLANG=0.5.23 TEST_UNTESTED=1 $(ENGINE_TESTS) tests/engines -k untested_release_serves
 
 test-wheel: test-deps wheel ## Install the wheel for each Python, and test it
 	rm -rf build-wheel/installed
@@ -73,7 +80,7 @@ test-wheel: test-deps wheel ## Install the wheel for each Python, and test it
 
 test-engines-wheel: test-wheel ## Run the engines' tests on the wheel, in place of build/
 	@PACKAGE_FOLDER=build-wheel/installed scripts/install-engines.sh
-	$(ON_WHEEL) .venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
+	$(ON_WHEEL) $(ENGINE_TESTS) tests/engines
 
 test-large: test-deps all ## Restart the meta servers of a pool of a million objects (6 minutes, 6 GB)
 	$(VENV_PYTHON) -m pytest tests/large

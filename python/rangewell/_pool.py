@@ -34,12 +34,16 @@ def connect(
     certificates to trust. Files are read again when they change.
     """
     if address is None:
-        address = _native.variable("RANGEWELL_POOL") or _local_pool_address()
+        address = default_address()
     # Checked here, since the binding's own complaint would be no help.
     if token is not None and not isinstance(token, str):
         raise ValueError("a token is a str")
     files = [os.fspath(path or "") for path in (token_file, tls_ca_file)]
     return Pool(_native.Connection(address, namespace, threads, timeout, token or "", *files))
+
+
+def default_address() -> str:
+    return _native.variable("RANGEWELL_POOL") or _local_pool_address()
 
 
 def _local_pool_address() -> str:

@@ -14,4 +14,5 @@ HISTOGRAMS = {
     "save_seconds": "How long a save to Rangewell took.",
 }
 IN_USE = "1 while Rangewell is in use, and 0 while it is silent or once the weights may have changed."
+NO_IDENTITY = "none"  # That of an engine whose release may not use the pool.
 BUCKETS = [0.0005 * 2**power for power in range(16)]

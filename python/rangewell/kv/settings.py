@@ -1,7 +1,7 @@
 """The settings that every engine's connector takes, from wherever its engine lets a user write them."""
 
 import dataclasses
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, TypeVar
 
 from rangewell import _native
@@ -35,16 +35,3 @@ class Settings:
             raise ValueError(f'Name the meta servers as "pool" in {where}, or in RANGEWELL_POOL')
         _native.check_pool(settings.pool, settings.namespace)
         return settings
-
-
-def refuse_unknown_release(engine: str, version: str, known: Sequence[str]) -> None:
-    """`known` has releases such as "0.36", each of which stands for its patches too."""
-    # RANGEWELL_UNTESTED_ENGINE=1 lets a newer engine use the pool before Rangewell knows it. No gain was
-    # measured. It is off because a changed interface can give wrong tokens. Turn it on only to try a release
-    # while you check its answers. See journal/engines-identity.md.
-    if ".".join(version.split(".")[:2]) not in known and _native.variable("RANGEWELL_UNTESTED_ENGINE") != "1":
-        raise RuntimeError(
-            f"Rangewell's connector knows {engine} {' and '.join(known)}, but this is {version}. Install a "
-            "release that it knows, or a newer Rangewell. To try it anyway, set RANGEWELL_UNTESTED_ENGINE=1 "
-            "and check the answers: engines change their interfaces with most releases."
-        )

@@ -7,12 +7,16 @@ imported until the back end is asked for.
 from collections.abc import Callable
 from typing import Any
 
+TESTED = ("1.0",)
+
 
 def register() -> None:
     """The entry point, through which the back end learns what weights were loaded."""
-    try:
-        _refuse_unknown_release()
-    except RuntimeError:
+    import sglang
+
+    from rangewell.kv import releases
+
+    if not releases.is_allowed(sglang.__version__, TESTED):
         return
     from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
@@ -48,18 +52,13 @@ def _adapter_loaded(_: None, adapter: Any) -> None:
         loading.add_adapter(adapter)
 
 
-def _refuse_unknown_release() -> None:
-    import sglang
-
-    from rangewell.kv.settings import refuse_unknown_release
-
-    refuse_unknown_release("SGLang", sglang.__version__, known=["1.0"])
-
-
 def __getattr__(name: str) -> type:
     if name != "RangewellStorage":
         raise AttributeError(name)
-    _refuse_unknown_release()
-    from rangewell.sglang.storage import RangewellStorage
+    import sglang
 
-    return RangewellStorage
+    from rangewell.kv import releases
+    from rangewell.sglang import idle
+
+    working = "rangewell.sglang.storage:RangewellStorage"
+    return releases.choose("SGLang", sglang.__version__, TESTED, working, idle.storage)

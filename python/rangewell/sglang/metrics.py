@@ -1,6 +1,7 @@
 """The back end's figures in SGLang's /metrics, which gathers those of all its processes."""
 
 from collections.abc import Callable
+from typing import Any
 
 from sglang.srt.observability.metrics_collector import StorageMetrics
 
@@ -8,15 +9,17 @@ from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE
 
 
 class Metrics:
-    def __init__(self, enabled: bool, labels: dict[str, int], identity: str) -> None:
-        self._enabled = enabled
+    def __init__(self, config: Any, identity: str) -> None:
+        """`config` is SGLang's HiCacheStorageConfig."""
+        self._enabled = config.enable_storage_metrics
         self._transfers = StorageMetrics()
         self._observers: dict[str, Callable[[float], None]] = {}
-        if not enabled:
+        if not self._enabled:
             return
         # Imported late, as SGLang does: it must first have chosen the folder through which processes report.
         from prometheus_client import Counter, Gauge, Histogram
 
+        labels = {"tp_rank": config.tp_rank, "dp_rank": config.dp_rank}
         named = {**labels, "identity": identity}
         gauge = Gauge("sglang:rangewell_in_use", IN_USE, named, registry=None, multiprocess_mode="mostrecent")
         self._observers["in_use"] = gauge.labels(**named).set

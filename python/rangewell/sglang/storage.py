@@ -96,8 +96,7 @@ class RangewellStorage(HiCacheStorage):
         token_bytes = self._layout.block_bytes // self._layout.block_tokens
         self._deadlines = LoadDeadlines(kv.LoadPolicy(token_bytes, self._settings.load_timeout).timeout)
         self._link = Link(self._settings, lambda pool: Chains(pool, self._layout), _log)
-        ranks = {"tp_rank": self._config.tp_rank, "dp_rank": self._config.dp_rank}
-        self._metrics = Metrics(self._config.enable_storage_metrics, ranks, model)
+        self._metrics = Metrics(self._config, model)
         # The first rank's pages stand for those of the others, which SGLang then doesn't ask.
         self.kv_event_shard = self._config.tp_rank
         self.publishes_kv_events = bool(runtime_context.get_observability().kv_events_config)

@@ -8,6 +8,11 @@ import contextlib
 import importlib.metadata
 from typing import Any
 
+TESTED = ("0.32", "0.33", "0.34", "0.35", "0.36")
+_TESTED_FOR_LMCACHE = ("0.32", "0.36")
+
+_LACKING = contextlib.suppress(ImportError, AttributeError)  # The connector says so, if it is asked for.
+
 
 def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
@@ -16,9 +21,21 @@ def register() -> None:
     from rangewell.vllm import configuring
 
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
-    configuring.install()
-    _mark_lmcaches_keys(KVConnectorFactory)
-    _name_weights_as_they_load()
+    with _LACKING:
+        configuring.install()
+    with _LACKING:
+        if _is_allowed("vllm", TESTED):
+            _mark_lmcaches_keys(KVConnectorFactory)
+            _name_weights_as_they_load()
+
+
+def _is_allowed(package: str, tested: tuple[str, ...]) -> bool:
+    import vllm
+
+    from rangewell.kv import releases
+
+    version = vllm.__version__ if package == "vllm" else importlib.metadata.version(package)
+    return releases.is_allowed(version, tested)
 
 
 def _name_weights_as_they_load() -> None:
@@ -29,10 +46,7 @@ def _name_weights_as_they_load() -> None:
     def prepare_and_begin(worker: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
         connectors = repr(vllm_config.kv_transfer_config)  # With those under a MultiConnector.
         if "RangewellConnector" in connectors or "LMCacheMPConnector" in connectors:
-            from rangewell.vllm import releases
-
-            with contextlib.suppress(RuntimeError):  # The connector will say so.
-                releases.refuse_unknown()
+            with _LACKING:
                 from rangewell.vllm import identity, loading
 
                 loading.install()
@@ -43,19 +57,17 @@ def _name_weights_as_they_load() -> None:
 
 
 def _mark_lmcaches_keys(factory: Any) -> None:
-    """Where a release is unknown, the keys stay as they are, and rangewell.lmcache refuses them."""
+    """Where a release is untested, the keys stay as they are, and rangewell.lmcache refuses them."""
     find = factory.get_connector_class
 
     def find_or_ours(config: Any) -> Any:
         found = find(config)
-        if found.__module__ == "lmcache.integration.vllm.lmcache_mp_connector":
-            from rangewell.kv.settings import refuse_unknown_release
-            from rangewell.vllm import releases
-
-            with contextlib.suppress(RuntimeError):
-                releases.refuse_unknown()
-                refuse_unknown_release("LMCache", importlib.metadata.version("lmcache"), ["0.5"])
-                return importlib.import_module("rangewell.vllm.lmcache").LMCacheMPConnector
+        if (
+            found.__module__ == "lmcache.integration.vllm.lmcache_mp_connector"
+            and _is_allowed("vllm", _TESTED_FOR_LMCACHE)
+            and _is_allowed("lmcache", ("0.5",))
+        ):
+            return importlib.import_module("rangewell.vllm.lmcache").LMCacheMPConnector
         return found
 
     factory.get_connector_class = staticmethod(find_or_ours)
@@ -64,9 +76,10 @@ def _mark_lmcaches_keys(factory: Any) -> None:
 def __getattr__(name: str) -> type:
     if name != "RangewellConnector":
         raise AttributeError(name)
-    from rangewell.vllm import releases
+    import vllm
 
-    releases.refuse_unknown()
-    from rangewell.vllm.connector import RangewellConnector
+    from rangewell.kv import releases
+    from rangewell.vllm import idle
 
-    return RangewellConnector
+    working = "rangewell.vllm.connector:RangewellConnector"
+    return releases.choose("vLLM", vllm.__version__, TESTED, working, idle.connector)

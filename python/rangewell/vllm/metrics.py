@@ -6,7 +6,7 @@ from typing import Any
 
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
 
-from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE, NO_IDENTITY
 
 _IN_USE_AS = "in_use "  # The identity follows.
 
@@ -82,6 +82,10 @@ class Exporter(KVConnectorPromMetrics):
             labelnames=[*self._labelnames, "identity"],
             multiprocess_mode="mostrecent",
         )
+
+    def show_unused(self) -> None:
+        for labels in self.per_engine_labelvalues.values():
+            self._in_use.labels(*labels, NO_IDENTITY).set(0)
 
     def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
         for name, values in transfer_stats_data.items():

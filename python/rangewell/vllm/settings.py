@@ -73,7 +73,9 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
         "several ranks under an external launcher": parallel.distributed_executor_backend
         == "external_launcher"
         and parallel.tensor_parallel_size * parallel.pipeline_parallel_size * parallel.data_parallel_size > 1,
-        "speculative decoding with a draft model before vLLM 0.36": not releases.hashes_cover_drafts(config),
+        "a draft model before vLLM 0.34, or without lookahead hashes": not releases.hashes_cover_drafts(
+            config
+        ),
         # The pool does not keep the experts that a prefix was routed to, and in 0.32 a hit ends the engine.
         "--enable-return-routed-experts": config.aux_output_config.enabled,
         **state_beyond_the_prefix(config),

@@ -136,4 +136,4 @@ class Server:
 
     def identity(self) -> str:
         text = self._http.get("/metrics", follow_redirects=True).text
-        return re.findall(r'rangewell_in_use{.*identity="(\w{32})"', text)[0]
+        return re.findall(r'rangewell_in_use{.*identity="(\w+)"', text)[0]

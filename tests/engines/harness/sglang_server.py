@@ -5,6 +5,8 @@ import contextlib
 import json
 import os
 import re
+import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 import httpx
@@ -20,20 +22,40 @@ _BACKEND = {
     "class_name": "RangewellStorage",
     "hicache_storage_pass_prefix_keys": True,
 }
+OPTIONS = [
+    *("--device=cpu", "--dtype=float32", "--skip-tokenizer-init", "--attention-backend=torch_native"),
+    *("--max-total-tokens=8192", "--disable-overlap-schedule", f"--page-size={PAGE}"),
+]
+
+
+def environment_for(folder: Path, *plugins: str) -> dict[str, str]:
+    """It may write in `folder`."""
+    path = with_plugins(folder, "sglang.srt.plugins", "sglang_host", *plugins)
+    if release := os.environ.get("TEST_SGLANG"):  # `make test-releases` sets it.
+        path.insert(0, Path(sys.prefix, f"sglang-{release}"))
+    return {
+        "PYTHONPATH": os.pathsep.join(map(str, path)),
+        "TORCHDYNAMO_DISABLE": "1",  # Or the first request compiles for half a minute.
+        "TRITON_INTERPRET": "1",
+        "HOLD_LOADS": str(folder / "hold"),
+        "HOLD_SAVES": str(folder / "hold-saves"),
+        "HOLD_MATCHES": str(folder / "hold-matches"),
+    }
 
 
 class SglangServer(Server):
-    def __init__(self, model: Path, folder: Path, settings: dict | None, *options: str) -> None:
+    def __init__(
+        self, model: Path, folder: Path, settings: dict | None, *options: str, plugins: Sequence[str] = ()
+    ) -> None:
         """Without `settings`, the engine has no back end."""
         folder.mkdir()
         address = free_address()
         command = [
             *("-m", "sglang.launch_server", "--model-path", model, "--port", address.split(":")[1]),
-            *("--device=cpu", "--dtype=float32", "--skip-tokenizer-init", "--attention-backend=torch_native"),
-            *("--max-total-tokens=8192", "--disable-overlap-schedule", "--skip-server-warmup"),
+            *(*OPTIONS, "--skip-server-warmup"),
             f"--nccl-port={free_address().split(':')[1]}",  # Its own choice is not reserved while it starts.
             *(f"--admin-api-key={_ADMIN_KEY}", "--sleep-on-idle"),
-            *(f"--page-size={PAGE}", "--enable-hierarchical-cache", "--enable-metrics"),
+            *("--enable-hierarchical-cache", "--enable-metrics"),
             *("--hicache-storage-prefetch-policy=wait_complete", *options),
         ]
         if settings is not None:
@@ -42,16 +64,7 @@ class SglangServer(Server):
         self._hold = folder / "hold"
         self._hold_saves = folder / "hold-saves"
         self._hold_matches = folder / "hold-matches"
-        environment = {
-            "PYTHONPATH": os.pathsep.join(
-                map(str, with_plugins(folder, "sglang.srt.plugins", "sglang_host"))
-            ),
-            "TORCHDYNAMO_DISABLE": "1",  # Or the first request compiles for half a minute.
-            "TRITON_INTERPRET": "1",
-            "HOLD_LOADS": str(self._hold),
-            "HOLD_SAVES": str(self._hold_saves),
-            "HOLD_MATCHES": str(self._hold_matches),
-        }
+        environment = environment_for(folder, *plugins)
         http = httpx.Client(base_url=f"http://{address}", timeout=PATIENCE, trust_env=False)
         http.headers["Authorization"] = f"Bearer {_ADMIN_KEY}"
         super().__init__(command, environment, folder / "log", http, ready="/model_info")

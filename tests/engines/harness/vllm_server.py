@@ -8,7 +8,7 @@ import os
 import re
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import httpx
@@ -20,9 +20,20 @@ from local_pool import PATIENCE, eventually
 _SERVE = "vllm.entrypoints.openai.api_server"
 _request_numbers = itertools.count()
 
-CPU_RELEASE, NEWEST_RELEASE = "0.32", "0.36"
+# `make test-releases` puts each of the others in the place of the newest.
+CPU_RELEASE, NEWEST_RELEASE = "0.32", os.environ.get("TEST_VLLM", "0.36")
 # As on a GPU, an engine of one rank has its worker in the scheduler's process, unless it is given this.
 WORKER_APART = "--distributed-executor-backend=mp"
+OPTIONS = [
+    *("--skip-tokenizer-init", "--enforce-eager", "--dtype=float32"),
+    *("--max-model-len=2048", "--kv-cache-memory-bytes=32M", "--gpu-memory-utilization=0.01"),
+]
+VARIABLES = {
+    "VLLM_ENABLE_V1_MULTIPROCESSING": "0",  # For a server, this only lets a CPU do as a GPU does.
+    "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+    "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
+    "VLLM_HOST_IP": "127.0.0.1",
+}
 
 
 def environment_for(release: str, folder: Path, *plugins: str, interpreted: bool = False) -> dict[str, str]:
@@ -36,7 +47,7 @@ def environment_for(release: str, folder: Path, *plugins: str, interpreted: bool
             # The model runner that GPUs use, which alone can run a draft model. Triton's interpreter is slow,
             # but needs no patch. With no device visible, vLLM accepts a Triton that has no driver.
             variables |= {"TRITON_INTERPRET": "1", "CUDA_VISIBLE_DEVICES": ""}
-        else:
+        elif release >= "0.34":  # The older ones have a model runner that needs no Triton.
             plugins += ("vllm_newest",)
             variables["VLLM_RELOAD_MODE"] = "layerwise"  # Its default way to reload weights fails on a CPU.
     path += with_plugins(folder, "vllm.general_plugins", *plugins)
@@ -54,6 +65,7 @@ class VllmServer(Server):
         connector: dict | None = None,
         interpreted: bool = False,
         holdable: bool = False,
+        plugins: Sequence[str] = (),
         variables: dict[str, str] | None = None,
     ) -> None:
         """`connector` replaces Rangewell's, and its `settings`. With neither, the engine has no connector."""
@@ -62,12 +74,10 @@ class VllmServer(Server):
         socket = f"{self._folder.name}/http"
         self._hold = Path(self._folder.name, "hold")
         self._put_hold = Path(self._folder.name, "hold-puts")
-        plugins = ["vllm_holds"] if holdable else []
+        plugins = [*plugins, "vllm_holds"] if holdable else plugins
         command = [
             *("-m", _SERVE, "--model", model),
-            *("--uds", socket, "--skip-tokenizer-init", "--enforce-eager", "--dtype=float32"),
-            *("--max-model-len=2048", "--kv-cache-memory-bytes=32M", "--gpu-memory-utilization=0.01"),
-            *options,
+            *("--uds", socket, *OPTIONS, *options),
         ]
         if connector or settings is not None:
             command += ["--kv-transfer-config", json.dumps({"kv_role": "kv_both", **transfer})]
@@ -75,10 +85,7 @@ class VllmServer(Server):
         environment = {
             "VLLM_SERVER_DEV_MODE": "1",
             "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1",
-            "VLLM_ENABLE_V1_MULTIPROCESSING": "0",  # For a server, this only lets a CPU do as a GPU does.
-            "VLLM_CPU_OMP_THREADS_BIND": "nobind",
-            "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
-            "VLLM_HOST_IP": "127.0.0.1",
+            **VARIABLES,
             "HOLD_TRANSFERS": str(self._hold),
             "HOLD_PUTS": str(self._put_hold),
             **environment_for(release, Path(self._folder.name), *plugins, interpreted=interpreted),

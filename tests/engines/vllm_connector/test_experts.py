@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-import vllm
+from vllm.model_executor.model_loader import ep_weight_filter
 
 from engines.harness.support import some_weights
 from engines.vllm_connector.test_identity import config_of
@@ -42,14 +42,14 @@ def test_one_whose_group_reads_them_all_does_not(
 
 
 @pytest.mark.parametrize(
-    ("release", "elastic", "unseen"),
-    [("0.32.0", False, False), ("0.36.0", False, True), ("0.36.0", True, False)],
+    ("newer", "elastic", "unseen"), [(False, False, False), (True, False, True), (True, True, False)]
 )
 def test_the_newer_release_filters_under_eplb_too(
-    model: Callable[[str], Path], monkeypatch: pytest.MonkeyPatch, release: str, elastic: bool, unseen: bool
+    model: Callable[[str], Path], monkeypatch: pytest.MonkeyPatch, newer: bool, elastic: bool, unseen: bool
 ) -> None:
     config = config_of(model("qwen3-next"), **FILTERED)
     # vLLM refuses EPLB on a CPU when it makes the configuration.
     config.parallel_config.enable_eplb, config.parallel_config.enable_elastic_ep = True, elastic
-    monkeypatch.setattr(vllm, "__version__", release)
+    if newer:
+        monkeypatch.setattr(ep_weight_filter, "compute_eplb_local_expert_ids", object(), raising=False)
     assert loading.experts_are_unseen(config) == unseen

@@ -73,7 +73,10 @@ def test_so_is_a_draft_model_where_a_blocks_hash_does_not_cover_its_state(llama)
     config = config_of(llama, speculative_config={"method": "ngram", "num_speculative_tokens": 2})
     start(config)
     config.speculative_config.method = "eagle"
-    with pytest.raises(ValueError, match=r"draft model before vLLM 0\.36"):
+    with pytest.raises(ValueError, match=r"draft model before vLLM 0\.34"):
+        start(config)
+    config.num_hash_lookahead_tokens = 0  # As in 0.33, which has them, but not beside a connector.
+    with pytest.raises(ValueError, match="without lookahead hashes"):
         start(config)
 
 
@@ -135,10 +138,8 @@ def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_s
         start(config_of(llama, several))
 
 
-def test_an_unknown_release_is_named_and_disturbs_only_engines_that_ask_for_the_connector(llama, monkeypatch):
+def test_an_untested_release_gets_the_connector_once_it_is_opted_in(llama, monkeypatch):
     monkeypatch.setattr(vllm, "__version__", "0.99.1")
-    EngineArgs(str(llama), skip_tokenizer_init=True).create_engine_config()
-    with pytest.raises(Exception, match=r"knows vLLM 0\.32 and 0\.36, but this is 0\.99\.1"):
-        config_of(llama)
-    monkeypatch.setenv("RANGEWELL_UNTESTED_ENGINE", "1")
-    start(config_of(llama))
+    assert type(start(config_of(llama))).__name__ == "IdleConnector"
+    monkeypatch.setenv("RANGEWELL_UNTESTED_ENGINE", "0.99")
+    assert type(start(config_of(llama))).__name__ == "RangewellConnector"
