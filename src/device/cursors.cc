@@ -19,12 +19,6 @@ Result<uint64_t> TotalLength(const std::vector<Range>& ranges) {
   return static_cast<uint64_t>(total);
 }
 
-uint64_t TotalSize(const std::vector<Buffer>& buffers) {
-  uint64_t total = 0;
-  for (const Buffer buffer : buffers) total += buffer.size();
-  return total;
-}
-
 std::vector<Range> RangeCursor::Next(uint64_t size) {
   std::vector<Range> next;
   while (range_ < ranges_.size()) {

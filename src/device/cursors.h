@@ -9,7 +9,13 @@ namespace rangewell::device {
 
 // The number of bytes that `ranges` deliver, unless a range or the sum overflows.
 Result<uint64_t> TotalLength(const std::vector<Range>& ranges);
-uint64_t TotalSize(const std::vector<Buffer>& buffers);
+
+template <typename Buffers>
+uint64_t TotalSize(const Buffers& buffers) {
+  uint64_t total = 0;
+  for (const ConstBuffer buffer : buffers) total += buffer.size();
+  return total;
+}
 
 class RangeCursor {
  public:
