@@ -10,7 +10,7 @@ function(bench_library name)
   target_link_libraries(bench_${name} PUBLIC ${ARGN})
 endfunction()
 
-bench_library(common rangewell_client fmt::fmt nlohmann_json::nlohmann_json)
+bench_library(common rangewell_device fmt::fmt nlohmann_json::nlohmann_json)
 bench_library(pool bench_common rangewell_launch)
 bench_library(closed bench_pool)
 # For the Python clients and their virtual environments.

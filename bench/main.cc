@@ -11,6 +11,7 @@
 #include "closed/overload.h"
 #include "closed/systems/floor_server.h"
 #include "closed/write.h"
+#include "common/contents.h"
 #include "common/options.h"
 #include "common/report.h"
 #include "common/sandbox.h"
@@ -23,6 +24,11 @@
 
 namespace rangewell::bench {
 namespace {
+
+constexpr std::array<std::string_view, 5> kTakeContents = {"kestrel", "fleet", "chat", "full", "single"};
+const std::map<std::string, ContentsKind> kContents = {{"random", ContentsKind::kRandom},
+                                                       {"bf16", ContentsKind::kBf16},
+                                                       {"bf16-plain", ContentsKind::kBf16Plain}};
 
 class Commands {
  public:
@@ -42,6 +48,10 @@ class Commands {
         ->delimiter(',');
     command->add_flag("--tokens", options_.tokens, "Give the pool a secret, and its clients a token");
     command->add_flag("--tls", options_.tls, "Encrypt all of the pool's connections, etcd's too");
+    if (std::ranges::count(kTakeContents, name) > 0) {
+      command->add_option("--contents", options_.contents, "random, bf16 (which is coded) or bf16-plain")
+          ->transform(CLI::CheckedTransformer(kContents).description(""));
+    }
     command->callback([this, name, run = std::move(run)] { chosen_ = name, run_ = run; });
     return command;
   }
@@ -54,6 +64,10 @@ class Commands {
       Report report = {{"scenario", chosen_}, {"scale", options_.scale}};
       if (options_.tokens) report["tokens"] = true;
       if (options_.tls) report["tls"] = true;
+      if (options_.bf16()) {
+        Contents::UseBf16();
+        report["contents"] = options_.coded() ? "bf16" : "bf16-plain";
+      }
       report.update(run_(options_));
       AddWarnings(report);
       Print(report, options_.json);

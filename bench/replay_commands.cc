@@ -76,6 +76,8 @@ Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Opti
     fmt::print(stderr, "rangewell-bench: this run cannot be --against those; going on without\n");
   const std::optional for_floor = with_floor ? std::optional(workload) : std::nullopt;
   const Share share = arguments.running.share = ParseShare(arguments.share);
+  if (options.bf16() && (share.count > 1 || arguments.replay.phases))
+    throw std::invalid_argument("--contents works with neither --share nor --phases");
   if (share.count > 1 && (!arguments.running.start_at || arguments.record_to.empty())) {
     throw std::invalid_argument("a share needs --start-at, and --record for `merge` to read");
   }

@@ -10,6 +10,7 @@
 #include "closed/systems/mooncake.h"
 #include "closed/systems/rangewell.h"
 #include "closed/systems/redis.h"
+#include "common/coding.h"
 
 namespace rangewell::bench {
 namespace {
@@ -108,6 +109,7 @@ Report Compare(uint64_t layer_bytes, int usual_readers, const Options& options, 
 
 std::unique_ptr<System> StartSystem(const std::string& name, const Deployment& deployment,
                                     const SharedMemory& memory) {
+  if (name == "rangewell" && deployment.coded) return StartCoded(deployment);
   if (name == "rangewell")
     return std::make_unique<Rangewell>(deployment, Rangewell::RoomyNodeBytes(deployment));
   if (name == "floor") return StartFloor(deployment);
@@ -132,13 +134,15 @@ Deployment Deploy(uint64_t layer_bytes, int readers, const Machine& machine, con
                   const ClosedOptions& closed) {
   constexpr uint64_t kLayers = 80;
   constexpr uint64_t kDataBytes = uint64_t{5} << 30;
+  if (options.bf16()) layer_bytes = InWholePages(layer_bytes);
   return {.shape = {.objects = static_cast<uint32_t>(options.Scaled(kDataBytes / (kLayers * layer_bytes), 2)),
                     .layers = kLayers,
                     .layer_bytes = layer_bytes,
                     .prefix_bytes = layer_bytes * 3 / 10},
           .nodes = 4,
           .node_threads = closed.node_threads > 0 ? closed.node_threads : DefaultNodeThreads(machine),
-          .readers = readers};
+          .readers = readers,
+          .coded = options.coded()};
 }
 
 Report Full(const Options& options, const ClosedOptions& closed) {

@@ -18,6 +18,10 @@ class Contents {
   // places in one.
   Contents(uint64_t nonce, uint64_t object);
 
+  // From now on, in this process and its children, all contents are bf16 numbers with the exponents of real
+  // attention state. Half of their bits then tell objects apart.
+  static void UseBf16();
+
   void Fill(uint64_t offset, Buffer out) const;
   bool Matches(uint64_t offset, ConstBuffer bytes) const;
 
@@ -26,6 +30,9 @@ class Contents {
   bool Matches(std::span<const Range> ranges, ConstBuffer bytes) const;
 
  private:
+  struct Run;
+  Run RunAt(uint64_t offset, size_t size) const;
+
   uint64_t start_;
   uint64_t mask_;
 };

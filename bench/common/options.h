@@ -11,6 +11,9 @@
 
 namespace rangewell::bench {
 
+// What objects hold, and how Rangewell stores them. Other systems never code them.
+enum class ContentsKind { kRandom, kBf16, kBf16Plain };
+
 struct Options {
   bool json = false;  // Only chooses what is printed.
   double scale = 1;
@@ -22,6 +25,10 @@ struct Options {
   // processor time when it was added (journal/access.md).
   bool tokens = false;
   bool tls = false;
+  ContentsKind contents = ContentsKind::kRandom;
+
+  bool bf16() const { return contents != ContentsKind::kRandom; }
+  bool coded() const { return contents == ContentsKind::kBf16; }
 
   // `full` times the scale, and at least `least`.
   uint64_t Scaled(uint64_t full, uint64_t least = 1) const {

@@ -44,6 +44,7 @@ struct SharedState {
   struct Slot {
     Outcome outcome;  // With times by Now().
     std::atomic<bool> finished = false;
+    std::atomic<uint32_t> slot_bytes = 0;  // Of a put that has been coded. An engine has it from its match.
   };
 
   SharedState(const Workload& workload, size_t worker_count, bool traced)

@@ -171,7 +171,12 @@ void Worker::Issue(Call* call) {
   };
   switch (op.kind) {
     case Kind::kPut:
-      return client.PutAsync(key, {call->buffer}, {.timeout = timeout, .replicas = op.replicas}, changed);
+      if (const uint64_t layers = job_.workload.coded_layers; layers > 0) {
+        call->encoded.emplace(call->buffer, PageBytesOf(op.bytes / layers));
+        shared_.slot(call->id).slot_bytes = call->encoded->coding.slot_bytes;
+      }
+      return client.PutAsync(key, {call->encoded ? call->encoded->bytes : call->buffer},
+                             {.timeout = timeout, .replicas = op.replicas}, changed);
     case Kind::kRemove:
       return client.RemoveAsync(key, timeout, changed);
     case Kind::kStat:
@@ -180,6 +185,7 @@ void Worker::Issue(Call* call) {
         Returned(call, results[0].status());
       });
     case Kind::kRead:
+      if (job_.workload.coded_layers > 0) return IssueCodedRead(call, client, timeout);
       const std::vector<ObjectRead> objects = ObjectReads(*call);
       if (ReadTimes* times = shared_.times(call->id); times != nullptr && !op.set_up())
         TraceNextRead(*times, control_.zero + op.t);
@@ -187,6 +193,16 @@ void Worker::Issue(Call* call) {
       const Status refusal = client.TryReadAsync(objects, {.timeout = timeout}, returned);
       if (!refusal.ok()) returned(refusal);
   }
+}
+
+// Such a workload puts each key once, and reads one object at a time.
+void Worker::IssueCodedRead(Call* call, Client& client, Duration timeout) {
+  const OpId put = job_.schedule.puts_by_key[shared_.ops[call->id].key].at(0);
+  const Coding coding{PageBytesOf(shared_.ops[put].bytes / job_.workload.coded_layers),
+                      shared_.slot(put).slot_bytes};
+  if (coding.slot_bytes == 0) return Returned(call, {Code::kMiss, "its put has not begun"});
+  ReadCoded(client, ObjectReads(*call), {coding}, {.timeout = timeout},
+            [this, call](const Status& status) { Returned(call, status); });
 }
 
 // The objects of a read lie end to end in its buffer.

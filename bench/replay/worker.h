@@ -9,6 +9,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "common/coding.h"
 #include "rangewell/client.h"
 #include "replay/buffer_arena.h"
 #include "replay/directory.h"
@@ -41,6 +42,7 @@ class Worker {
     OpId id;
     Buffer buffer;
     Status status;
+    std::optional<Encoded> encoded;
   };
 
   void PrepareAll();
@@ -49,6 +51,7 @@ class Worker {
   void DispatchAll();
   void AwaitTurn(OpId id) const;
   void Issue(Call* call);
+  void IssueCodedRead(Call* call, Client& client, Duration timeout);
   std::vector<ObjectRead> ObjectReads(const Call& call) const;
   void Returned(Call* call, const Status& status);
   void CheckAll();

@@ -23,6 +23,11 @@ uint32_t AddPeakLoad(const Options& options, const Tuning& tuning, Workload& wor
   traffic.smallest = tuning.smallest_object.value_or(traffic.smallest);
   traffic.largest = 10 * traffic.smallest;
   if (tuning.no_puts) traffic.puts_per_s = 0;
+  if (options.bf16()) {
+    traffic.whole_pages = true;
+    traffic.stored_bytes = traffic.stored_bytes * 4 / 3;  // So that the pool is full in either form.
+    workload.coded_layers = options.coded() ? kLayers : 0;
+  }
   Random random(options.seed);
   return AddTraffic(traffic, random, workload, Midway(workload));
 }

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/coding.h"
+
 namespace rangewell::bench {
 namespace {
 
@@ -66,9 +68,10 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
   const auto put = [&](double t) {
     const double size =
         traffic.smallest * std::pow(1.0 * traffic.largest / traffic.smallest, Fraction(random));
+    const uint64_t layer = static_cast<uint64_t>(size) / kLayers;
     const Object& object = objects.emplace_back(
         Object{.key = workload.AddKey(fmt::format("{}-{}", traffic.name, objects.size())),
-               .size = static_cast<uint64_t>(size) / kLayers * kLayers,
+               .size = (traffic.whole_pages ? InWholePages(layer) : layer) * kLayers,
                .readable = t + traffic.readable_after});
     Op& op = workload.Put(t, AnyOf(random, traffic.clients), object.key, object.size);
     op.label = label;
@@ -94,7 +97,9 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
     const Object& object = object_at(t, rank);
     const double share =
         traffic.vary_prefix ? 0.01 + 0.99 * std::pow(Fraction(random), 0.99 / 0.29 - 1) : traffic.prefix;
-    const Range range = Prefix(object.size, share);
+    Range range = Prefix(object.size, share);
+    if (const uint64_t page = PageBytesOf(range.stride); traffic.whole_pages)
+      range.length = std::max<uint64_t>((range.length + page / 2) / page, 1) * page;
     Op& op = workload.Read(t, AnyOf(random, traffic.clients), object.key, {&range, 1});
     op.deadline = traffic.read_deadline;
     op.label = label;

@@ -32,6 +32,7 @@ struct Traffic {
   uint64_t largest = 400'000;
   double prefix = 0.3;
   bool vary_prefix = false;   // From 1% to 100%, with a mean of 30%.
+  bool whole_pages = false;   // Rounds objects and prefixes, as the bf16 coder needs.
   bool uniform_keys = false;  // Otherwise they follow Zipf's law.
   double zipf_exponent = kZipfExponent;
   uint32_t objects_per_read = 1;  // The one that it picks, and those of the next ranks.

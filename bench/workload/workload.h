@@ -101,6 +101,8 @@ struct Workload {
   // set, a workload that has cuts shares no memory.
   bool cuts_spare_shared_memory = false;
   std::optional<Confinement> confinement;
+  // If set, objects have so many layers of whole pages, and are stored through the bf16 coder.
+  uint64_t coded_layers = 0;
 
   uint32_t AddKey(std::string key);
   uint8_t AddLabel(const std::string& label);  // Or finds it.

@@ -26,9 +26,14 @@ class ManualEvent final : public device::Event {
   std::atomic<bool> done_ = false;
 };
 
+Result<device::Pipeline*> StartOn(int ordinal, device::Sizes sizes) {
+  auto opened = ordinal == kHost ? device::OpenHostDevice() : device::OpenCudaDevice(ordinal);
+  return opened.ok() ? device::Pipeline::Start(std::move(*opened), sizes) : opened.status();
+}
+
 struct PipelineHandle {
   PipelineHandle(int ordinal, std::optional<size_t> chunk_bytes, std::optional<size_t> read_slots,
-                 std::optional<size_t> put_slots)
+                 std::optional<size_t> put_slots, bool decoder)
       : device(ordinal) {
     const device::Sizes usual;
     const device::Sizes sizes{chunk_bytes.value_or(usual.chunk_bytes), read_slots.value_or(usual.read_slots),
@@ -36,8 +41,7 @@ struct PipelineHandle {
     Status status;
     WithoutGil([&] {
       try {
-        auto opened = ordinal == kHost ? device::OpenHostDevice() : device::OpenCudaDevice(ordinal);
-        auto started = opened.ok() ? device::Pipeline::Start(std::move(*opened), sizes) : opened.status();
+        auto started = decoder ? device::Pipeline::StartDecoder() : StartOn(ordinal, sizes);
         status = started.status();
         if (started.ok()) pipeline = *started;
       } catch (const std::exception& error) {
@@ -163,9 +167,9 @@ void BindDeviceMemory(nb::module_& module) {
   });
 
   nb::class_<PipelineHandle>(module, "Pipeline")
-      .def(nb::init<int, std::optional<size_t>, std::optional<size_t>, std::optional<size_t>>(),
+      .def(nb::init<int, std::optional<size_t>, std::optional<size_t>, std::optional<size_t>, bool>(),
            nb::arg("device"), nb::arg("chunk_bytes") = nb::none(), nb::arg("read_slots") = nb::none(),
-           nb::arg("put_slots") = nb::none())
+           nb::arg("put_slots") = nb::none(), nb::arg("decoder") = false)
       .def_ro("device", &PipelineHandle::device)
       .def("fence", &PipelineHandle::After, nb::arg("stream").none())
       .def("counters", &PipelineHandle::Counters);

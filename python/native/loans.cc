@@ -70,7 +70,7 @@ std::vector<ConstBuffer> Loans::BorrowToRead(nb::handle buffers, Pace& pace) {
 std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers, Pace& pace) {
   auto* const kept = nb::isinstance<Destination>(buffers) ? nb::cast<Destination*>(buffers) : nullptr;
   std::vector<Buffer> borrowed = Borrow<Buffer>(kept ? nb::handle(kept->buffers) : buffers, kept, pace);
-  if (gpu_tensor_.is_valid()) {
+  if (gpu_tensor_.is_valid() || (needs_pipeline_ && page_lists_.empty())) {
     std::vector<std::pair<std::byte*, std::byte*>> extents;
     for (const Buffer buffer : borrowed) {
       if (!buffer.empty()) extents.emplace_back(buffer.data(), buffer.data() + buffer.size());
@@ -85,13 +85,15 @@ std::optional<Fence> Loans::TakeFence(const Pace& pace) {
   if (fence_ && !(views_.empty() && tensors_.empty())) {
     RaiseInvalid("a call cannot mix the pages of a kv.PagedMemory on a GPU with other buffers");
   }
-  if (!gpu_tensor_.is_valid()) return std::move(fence_);
+  if (!gpu_tensor_.is_valid() && (fence_ || !needs_pipeline_)) return std::move(fence_);
   const double patience = pace.large() ? std::max(0.0, Seconds(pace.time_left())) : 0;
   const nb::object fence =
-      nb::module_::import_("rangewell._device").attr("fence_for")(gpu_tensor_, *device_, patience);
+      nb::module_::import_("rangewell._device")
+          .attr("fence_for")(on_device() ? gpu_tensor_ : nb::none(), device_.value_or(kHost), patience);
   if (!fence.is_none()) return nb::cast<Fence>(fence);
   if (!pace.large()) throw Pace::TooLarge();
-  Raise({Code::kTimeout, "the GPU's staging memory is still being pinned"});
+  Raise({Code::kTimeout,
+         on_device() ? "the GPU's staging memory is still being pinned" : "the decoder is still starting"});
 }
 
 void Loans::RaiseUnlessDevicesAreAccepted() const {

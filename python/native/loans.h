@@ -37,6 +37,11 @@ class Loans {
   // Memory that the Client cannot reach is refused, unless the call first promises to use TakeFence.
   void AcceptDevices() { accepts_devices_ = true; }
 
+  bool on_device() const { return fence_ || gpu_tensor_.is_valid(); }
+
+  // The call then has a fence even in host memory, since only a pipeline decodes.
+  void NeedPipeline() { needs_pipeline_ = true; }
+
   // Raises ValueError if the call already has memory on another device.
   void NoteDevice(int device);
 
@@ -60,6 +65,7 @@ class Loans {
   std::vector<nb::object> page_lists_;
 
   bool accepts_devices_ = false;
+  bool needs_pipeline_ = false;
   std::optional<int> device_;  // Of everything that has been borrowed.
   nb::object gpu_tensor_;      // One of those on a GPU, which tells whose stream to wait for.
   std::optional<Fence> fence_;

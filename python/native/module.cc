@@ -16,6 +16,7 @@
 #include "base/values.h"
 #include "call.h"
 #include "client/operations/put/batch.h"
+#include "coding.h"
 #include "io/fork_guard.h"
 #include "rangewell/client.h"
 #include "scope.h"
@@ -87,7 +88,8 @@ Client::Done<T> DeliverTo(std::shared_ptr<Mailbox> mailbox) {
   };
 }
 
-std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
+std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace,
+                                std::vector<device::Coding>& codings) {
   if (pace.WillIterate(objects) > kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
   std::vector<ObjectRead> reads;
   nb::list destinations;
@@ -102,7 +104,15 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
         ObjectRead{ToKey(object[0], pace), ToRanges(object[1], pace), {}, ToVersion(object[3])});
     ranges += read.ranges.size();
     if (ranges > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
-    if (const nb::object into = object[2]; into.is_none()) {
+    nb::object into = object[2];
+    if (nb::isinstance<Decoded>(into)) {
+      const Decoded decoded = nb::cast<Decoded>(into);
+      into = decoded.buffers;
+      codings.resize(reads.size() - 1);
+      codings.push_back(decoded.coding);
+      call.loans().NeedPipeline();
+    }
+    if (into.is_none()) {
       const auto [bytes, memory] = NewBytesFor(read.ranges, pace);
       call.loans().NoteDevice(kHost);
       read.into = {memory};
@@ -278,7 +288,8 @@ class Caller {
                              nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       call.loans().AcceptDevices();
-      std::vector<ObjectRead> reads = ToReads(objects, call, pace);
+      std::vector<device::Coding> codings;
+      std::vector<ObjectRead> reads = ToReads(objects, call, pace, codings);
       const std::optional<Fence> fence = call.loans().TakeFence(pace);
       ReadOptions options{
           .timeout = pace.time_left(), .accept_expired = accept_expired, .fail_fast = fail_fast};
@@ -286,7 +297,8 @@ class Caller {
              [&, shared = std::weak_ptr(Open())](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
                if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
                if (fence) {
-                 return fence->pipeline->ReadAsync(shared, fence->event, std::move(reads), std::move(options),
+                 return fence->pipeline->ReadAsync(shared, fence->event, std::move(reads), codings,
+                                                   std::move(options),
                                                    DeliverTo<device::ReadOutcome>(mailbox));
                }
                // A refusal must wait neither for another thread, nor to get the GIL back afterwards.
@@ -425,6 +437,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   Classes::Get();
   DefineViews(module);
   BindDeviceMemory(module);
+  BindCoding(module);
 
   module.attr("MAX_KEYS") = kMaxKeysPerCall;
   module.def("variable", &FromEnvironment);

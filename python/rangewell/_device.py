@@ -35,7 +35,7 @@ def _start(device: int) -> Future[_native.Pipeline]:
 
     def run() -> None:
         try:
-            pipeline.set_result(_native.Pipeline(device))
+            pipeline.set_result(_native.Pipeline(device, decoder=device == HOST))
         except Exception as error:
             with _lock:
                 del _pipelines[device]  # The next call tries again.
@@ -65,7 +65,7 @@ def current_stream(tensor: object, device: int) -> int:
 
 
 def fence_for(tensor: object, device: int, patience: float) -> _native.Fence | None:
-    """For a tensor on a GPU that is passed to a read or a put. None if its pipeline is still starting."""
+    """For a call with a tensor on a GPU, or a read that decodes. None if its pipeline is still starting."""
     pipeline = _start(device)
     if not pipeline.done() and not wait([pipeline], patience).done:
         return None

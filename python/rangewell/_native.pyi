@@ -39,7 +39,9 @@ class Pipeline:
         chunk_bytes: int | None = None,
         read_slots: int | None = None,
         put_slots: int | None = None,
-    ) -> None: ...
+        decoder: bool = False,
+    ) -> None:
+        """A `decoder` is the one through which coded objects are read into host memory."""
     @property
     def device(self) -> int: ...
     def fence(self, stream: int | None) -> Fence:
@@ -64,6 +66,18 @@ class PageList:
     """`Buffers`: these pages of each layer in turn. With a fence, they go through its pipeline."""
     def __init__(self, table: PageTable, pages: list[int], fence: Fence | None, /) -> None: ...
     def zero(self) -> None: ...
+
+MAX_CODED_PAGE_BYTES: int
+
+def encode(pages: Buffers, page_bytes: int, timeout: float, /) -> memoryview | None:
+    """The slots of src/device/bf16_code.h, or None if the pages are to be stored as they are."""
+
+def is_coding(page_bytes: int, slot_bytes: int, /) -> bool:
+    """Whether such a page can be stored in such a slot."""
+
+class Decoded:
+    """As the `into` of a read: its ranges are whole slots, and `pages` get what those stand for."""
+    def __init__(self, pages: Buffers, page_bytes: int, slot_bytes: int, /) -> None: ...
 
 class Mapping:
     @property

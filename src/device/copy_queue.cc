@@ -11,10 +11,10 @@ CopyQueue::CopyQueue(io::Loop& loop, std::vector<std::unique_ptr<Stream>> stream
   }
 }
 
-void CopyQueue::Submit(std::vector<Piece> pieces, Time deadline, std::function<void(Status)> done) {
+void CopyQueue::Submit(Copy copy, Time deadline, std::function<void(Status)> done) {
   {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(pieces), deadline, std::move(done)});
+    jobs_.push_back({std::move(copy), deadline, std::move(done)});
   }
   submitted_.notify_one();
 }
@@ -28,7 +28,7 @@ void CopyQueue::Serve(Stream& stream, const std::stop_token& stop) {
     jobs_.pop_front();
     lock.unlock();
     Status status = loop_.Now() < job.deadline
-                        ? stream.Copy(job.pieces)
+                        ? job.copy(stream)
                         : Status(Code::kTimeout, "the transfer did not finish in time");
     loop_.Post([done = std::move(job.done), status = std::move(status)] { done(status); });
   }

@@ -16,16 +16,18 @@ namespace rangewell::device {
 
 class CopyQueue {
  public:
+  using Copy = std::function<Status(Stream&)>;
+
   // Results are delivered on `loop`.
   CopyQueue(io::Loop& loop, std::vector<std::unique_ptr<Stream>> streams);
 
   // Copies start in the order given, and may end in any. When `done` runs, none of these is under way. Those
   // that have not begun by the deadline are dropped.
-  void Submit(std::vector<Piece> pieces, Time deadline, std::function<void(Status)> done);
+  void Submit(Copy copy, Time deadline, std::function<void(Status)> done);
 
  private:
   struct Job {
-    std::vector<Piece> pieces;
+    Copy copy;
     Time deadline;
     std::function<void(Status)> done;
   };

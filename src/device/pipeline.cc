@@ -25,9 +25,19 @@ Result<Pipeline*> Pipeline::Start(std::unique_ptr<Device> device, Sizes sizes) {
   return pipeline.release();
 }
 
+// A chunk is decoded while it is still in the cache, so the slots are small, and a read has few of them.
+Result<Pipeline*> Pipeline::StartDecoder() {
+  return Start(OpenHostDevice(), {.chunk_bytes = 4 * kMiB,
+                                  .read_slots = 128,
+                                  .put_slots = 1,
+                                  .window_bytes = 12 * kMiB,
+                                  .small_chunk_bytes = 256 * kKiB,
+                                  .into_host = true});
+}
+
 Result<std::unique_ptr<Path>> Pipeline::NewPath(Direction direction, size_t slots, int stream_count) {
   std::vector<std::unique_ptr<Stream>> streams;
-  for (int i = 0; i < stream_count; ++i) {
+  for (int i = 0; i < stream_count && !sizes_.into_host; ++i) {
     auto stream = device_->NewStream(direction, sizes_.chunk_bytes);
     if (!stream.ok()) return stream.status();
     streams.push_back(std::move(*stream));
@@ -38,11 +48,12 @@ Result<std::unique_ptr<Path>> Pipeline::NewPath(Direction direction, size_t slot
 }
 
 void Pipeline::ReadAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after,
-                         std::vector<ObjectRead> objects, ReadOptions options,
-                         Client::Done<ReadOutcome> done) {
+                         std::vector<ObjectRead> objects, const std::vector<Coding>& codings,
+                         ReadOptions options, Client::Done<ReadOutcome> done) {
   Transfer::Options transfer_options = OptionsFor(std::move(client), std::move(after), options.timeout);
-  Launch(*reads_, std::make_unique<StreamedRead>(*reads_, std::move(transfer_options), node_memory_,
-                                                 std::move(objects), std::move(options), std::move(done)));
+  Launch(*reads_,
+         std::make_unique<StreamedRead>(*reads_, std::move(transfer_options), node_memory_,
+                                        std::move(objects), codings, std::move(options), std::move(done)));
 }
 
 void Pipeline::PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::string key,
@@ -59,7 +70,7 @@ void Pipeline::PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> aft
 
 Transfer::Options Pipeline::OptionsFor(std::weak_ptr<Client> client, std::shared_ptr<Event> after,
                                        Duration timeout) {
-  return {std::move(client), std::move(after), loop_.Now() + timeout, sizes_.chunk_bytes, &copied_};
+  return {std::move(client), std::move(after), loop_.Now() + timeout, sizes_, &copied_};
 }
 
 void Pipeline::Launch(Path& path, std::unique_ptr<Transfer> transfer) {

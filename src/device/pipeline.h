@@ -3,22 +3,18 @@
 // engine's own thread is not held up. docs/gpu.md describes it for users.
 #pragma once
 
-#include "base/limits.h"
 #include "device/streamed_read.h"
 #include "io/loop_threads.h"
 
 namespace rangewell::device {
 
-struct Sizes {
-  size_t chunk_bytes = 8 * kMiB;
-  size_t read_slots = 26;
-  size_t put_slots = 100;  // Two of the largest objects that rangewell.kv makes.
-};
-
 class Pipeline {
  public:
   // Allocates and pins everything, which takes a while. The pipeline lasts as long as the process.
   static Result<Pipeline*> Start(std::unique_ptr<Device> device, Sizes sizes);
+
+  // One for reads alone, into host memory. They gain by it only if they have coded objects.
+  static Result<Pipeline*> StartDecoder();
 
   Device& device() const { return *device_; }
   size_t pinned_bytes() const { return sizes_.chunk_bytes * (sizes_.read_slots + sizes_.put_slots); }
@@ -27,8 +23,9 @@ class Pipeline {
 
   // These are like the Client's calls, but the buffers are on the device. They touch none of them until
   // `after` is done, and when they report progress or their end, the copies in question have finished.
+  // An object with one of `codings` has whole slots as its ranges, and its buffers get their pages.
   void ReadAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::vector<ObjectRead> objects,
-                 ReadOptions options, Client::Done<ReadOutcome> done);
+                 const std::vector<Coding>& codings, ReadOptions options, Client::Done<ReadOutcome> done);
   void PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::string key,
                 const std::vector<ConstBuffer>& data, PutOptions options, std::function<void()> on_copied,
                 Client::Done<Result<bool>> done);

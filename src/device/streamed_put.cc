@@ -15,7 +15,7 @@ StreamedPut::StreamedPut(Path& path, Options transfer_options, std::string key, 
     : Transfer(path, std::move(transfer_options)),
       key_(std::move(key)),
       size_(TotalSize(data)),
-      chunk_count_((size_ + this->transfer_options().chunk_bytes - 1) / this->transfer_options().chunk_bytes),
+      chunk_count_((size_ + sizes().chunk_bytes - 1) / sizes().chunk_bytes),
       data_(std::move(data)),
       options_(std::move(options)),
       on_copied_(std::move(on_copied)),
@@ -42,9 +42,9 @@ bool StreamedPut::TakeMemory(bool may_take_slots) {
   } else if (!may_take_slots || ring.free_slots() < chunk_count_) {
     return false;
   }
-  for (uint64_t at = 0; at < size_; at += transfer_options().chunk_bytes) {
+  for (uint64_t at = 0; at < size_; at += sizes().chunk_bytes) {
     chunks_.emplace_back(overflow_ ? overflow_->bytes().data() + at : ring.Take(),
-                         std::min<uint64_t>(transfer_options().chunk_bytes, size_ - at));
+                         std::min<uint64_t>(sizes().chunk_bytes, size_ - at));
   }
   return true;
 }
@@ -52,7 +52,10 @@ bool StreamedPut::TakeMemory(bool may_take_slots) {
 void StreamedPut::CopyMore() {
   while (chunks_started_ < chunk_count_ && chunks_started_ < chunks_copied_ + kMaxChunksQueued) {
     const ConstBuffer chunk = chunks_[chunks_started_++];
-    Copy(Pair({&chunk, 1}, data_.Next(chunk.size())), [this, chunk](bool copied) {
+    auto copy = [pieces = Pair({&chunk, 1}, data_.Next(chunk.size()))](Stream& stream) {
+      return stream.Copy(pieces);
+    };
+    Copy(std::move(copy), [this, chunk](bool copied) {
       if (!copied) return;
       ++chunks_copied_;
       transfer_options().copied->to_host += chunk.size();

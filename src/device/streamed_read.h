@@ -3,11 +3,13 @@
 // never holds an unverified byte, even after a failure.
 //
 // If this host's node has the object, a chunk is verified where it lies, as a view, and copied from there.
+// If the object is coded, a chunk is a run of its slots, and is decoded where another would be copied.
 #pragma once
 
 #include <deque>
 #include <set>
 
+#include "device/bf16_code.h"
 #include "device/cursors.h"
 #include "device/node_memory.h"
 #include "device/transfer.h"
@@ -25,7 +27,7 @@ class StreamedRead final : public Transfer {
   // that the first layer of all of them lands first. Without it they go one after another, so that a timeout
   // leaves as many as possible complete.
   StreamedRead(Path& path, Options transfer_options, NodeMemory& node_memory, std::vector<ObjectRead> objects,
-               ReadOptions options, Client::Done<ReadOutcome> done);
+               const std::vector<Coding>& codings, ReadOptions options, Client::Done<ReadOutcome> done);
 
   bool Advance(bool may_take_slots) override;
   void End() override;
@@ -41,7 +43,9 @@ class StreamedRead final : public Transfer {
   struct Object {
     std::string key;
     std::shared_ptr<Choice> choice;
-    uint64_t size;
+    Coding coding;
+    uint64_t size;  // As stored, here and below.
+    uint64_t chunk_bytes;
     RangeCursor ranges;
     BufferCursor into;
     bool try_views = true;     // Until one has failed.
@@ -60,17 +64,21 @@ class StreamedRead final : public Transfer {
     std::shared_ptr<std::byte[]> own_slot = {};  // If the ring had none for it.
     std::vector<ConstBuffer> source = {};        // The verified bytes: in the slot, or under `view`.
     std::shared_ptr<void> view = {};
+    Status delivery = {};  // Into host memory.
   };
 
   bool has_work() const override { return next_ < chunks_.size() || in_window_ > 0; }
   bool wanted(const Chunk& chunk) const { return failure().ok() && chunk.object < first_failed_; }
   bool outdated(const Chunk& chunk) const { return chunk.version != objects_[chunk.object].choice->version; }
-  size_t ChunkCount(const Object& object) const;
+  bool IsSmall(const Chunk& chunk) const { return chunk.size < sizes().small_chunk_bytes; }
+  static size_t ChunkCount(const Object& object);
+  Status Add(ObjectRead read, Coding coding);
 
   void FindVersions();
   void Request(Chunk& chunk, bool in_ring);
   void OpenView(Client& client, Chunk& chunk);
   void ReadIntoSlot(Chunk& chunk);
+  void Arrived(Chunk& chunk) const;
   void Verified(Chunk& chunk);
   void ChooseAgain(Chunk& chunk, Status why);
   void NotRead(Chunk& chunk, Status why);
@@ -88,6 +96,7 @@ class StreamedRead final : public Transfer {
   enum class Versions { kUnknown, kAsked, kKnown } versions_ = Versions::kUnknown;
   size_t next_ = 0;
   size_t in_window_ = 0;         // Chunks that have been requested, and have not yet landed or been dropped.
+  uint64_t window_bytes_ = 0;    // Theirs.
   std::deque<Chunk*> verified_;  // Those of them that wait for the application's event.
 
   // The objects before one that fails are still read, since a prefix of a prompt is worth having.

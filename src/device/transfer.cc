@@ -67,9 +67,9 @@ std::shared_ptr<Client> Transfer::LockClient() {
   return client;
 }
 
-void Transfer::Copy(std::vector<Piece> pieces, std::function<void(bool)> then) {
+void Transfer::Copy(CopyQueue::Copy copy, std::function<void(bool)> then) {
   ++under_way_;
-  path_.copies().Submit(std::move(pieces), transfer_options_.deadline,
+  path_.copies().Submit(std::move(copy), transfer_options_.deadline,
                         [this, then = std::move(then)](const Status& status) {
                           --under_way_;
                           if (!status.ok()) Fail(status);

@@ -7,6 +7,7 @@
 #include <list>
 #include <memory>
 
+#include "base/limits.h"
 #include "device/copy_queue.h"
 #include "device/ring.h"
 #include "io/loop.h"
@@ -15,6 +16,15 @@
 namespace rangewell::device {
 
 class Transfer;
+
+struct Sizes {
+  size_t chunk_bytes = 8 * kMiB;
+  size_t read_slots = 26;
+  size_t put_slots = 100;          // Two of the largest objects that rangewell.kv makes.
+  size_t window_bytes = SIZE_MAX;  // That one read has under way, in at most half of the slots.
+  size_t small_chunk_bytes = 0;    // A smaller one is read into the heap: a slot or a view would cost more.
+  bool into_host = false;  // The processor fills the buffers itself, with no stream and no event to wait for.
+};
 
 // Totals of bytes that have been copied. Any thread may read them.
 struct CopiedBytes {
@@ -52,7 +62,7 @@ class Transfer {
     std::weak_ptr<Client> client;  // If it is closed, the transfer fails.
     std::shared_ptr<Event> after;  // The device's memory is not touched before this is done.
     Time deadline;
-    size_t chunk_bytes;
+    Sizes sizes;
     CopiedBytes* copied;
   };
 
@@ -79,6 +89,7 @@ class Transfer {
 
   Path& path() const { return path_; }
   const Options& transfer_options() const { return transfer_options_; }
+  const Sizes& sizes() const { return transfer_options_.sizes; }
   const Status& failure() const { return failure_; }
   bool may_copy() const { return event_done_; }
   Duration time_left() const { return transfer_options_.deadline - path_.loop().Now(); }
@@ -100,7 +111,7 @@ class Transfer {
   }
 
   // `then` is told whether the copy succeeded. If not, the transfer has failed.
-  void Copy(std::vector<Piece> pieces, std::function<void(bool copied)> then);
+  void Copy(CopyQueue::Copy copy, std::function<void(bool copied)> then);
 
  private:
   void PollEvent();

@@ -30,9 +30,10 @@ TEST(CopyQueue, DropsCopiesThatHaveNotBegunByTheirDeadline) {
   std::promise<Status> first, second;
   CopyQueue queue(loop, std::move(streams));
 
+  const auto copy = [](Stream& own) { return own.Copy({}); };
   const Time deadline = loop.Now() + 10ms;
-  queue.Submit({}, kNever, [&](Status status) { first.set_value(std::move(status)); });
-  queue.Submit({}, deadline, [&](Status status) { second.set_value(std::move(status)); });
+  queue.Submit(copy, kNever, [&](Status status) { first.set_value(std::move(status)); });
+  queue.Submit(copy, deadline, [&](Status status) { second.set_value(std::move(status)); });
   while (loop.Now() < deadline) std::this_thread::sleep_for(1ms);
   stream.released = true;
   stream.released.notify_all();

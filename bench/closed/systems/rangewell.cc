@@ -7,11 +7,34 @@
 #include <future>
 
 #include "closed/systems/python_clients.h"
+#include "common/coding.h"
 #include "common/must.h"
 #include "common/usage.h"
 
 namespace rangewell::bench {
 namespace {
+
+class Coded final : public Rangewell {
+ public:
+  using Rangewell::Rangewell;
+
+  void Load(uint32_t object, ConstBuffer contents) override {
+    const Encoded encoded(contents, PageBytesOf(deployment_.shape.layer_bytes));
+    Rangewell::Load(object, encoded.bytes);
+    matches_.at(object) = {encoded.coding, Must(client(object).Stat(std::to_string(object))).version};
+  }
+
+  void Read(int reader, uint32_t object, Buffer into, Done done) override {
+    const auto& [coding, version] = matches_[object];
+    ReadCoded(client(reader), {{std::to_string(object), {deployment_.shape.prefixes()}, {into}, version}},
+              {coding}, {.timeout = duration_cast<Duration>(deployment_.deadline)},
+              [done = std::move(done)](const Status& status) { done(status.code()); });
+  }
+
+ private:
+  // What an engine knows of each object from its match.
+  std::vector<std::pair<Coding, Version>> matches_{deployment_.shape.objects};
+};
 
 class WholeObjects final : public Rangewell {
  public:
@@ -135,6 +158,10 @@ uint64_t Rangewell::PeakNodeBytes() const {
   uint64_t peak = 0;
   for (const pid_t pid : pool_.Pids(Role::kNode)) peak = std::max(peak, PeakResidentBytes(pid));
   return peak;
+}
+
+std::unique_ptr<System> StartCoded(const Deployment& deployment) {
+  return std::make_unique<Coded>(deployment, Rangewell::RoomyNodeBytes(deployment));
 }
 
 std::unique_ptr<System> StartWholeObjects(const Deployment& deployment) {

@@ -43,6 +43,9 @@ class Rangewell : public System {
   std::vector<std::unique_ptr<Client>> clients_;
 };
 
+// Stores and reads through the bf16 coder.
+std::unique_ptr<System> StartCoded(const Deployment& deployment);
+
 // Reads each object whole, as a store without ranges must.
 std::unique_ptr<System> StartWholeObjects(const Deployment& deployment);
 

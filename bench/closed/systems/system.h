@@ -40,6 +40,7 @@ struct Deployment {
   bool on_nodes_host = false;  // Otherwise clients stand for hosts with no node, and share no memory.
   uint64_t disk_bytes = 0;     // Of each of Rangewell's nodes.
   int clients = 0;             // Of Rangewell's, if more than one for each node.
+  bool coded = false;          // Whether Rangewell stores its objects through the bf16 coder.
 };
 
 // Constructors and Load throw std::runtime_error if the system can't be started or filled.

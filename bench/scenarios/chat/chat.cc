@@ -91,7 +91,7 @@ class Threads {
 
 class ChatRun {
  public:
-  ChatRun(Record& record, bool routed)
+  ChatRun(Record& record, bool routed, bool coded)
       : record_(record),
         shape_(record.workload.pool),
         pool_(shape_, NamespaceOfRun(record.nonce)),
@@ -100,7 +100,7 @@ class ChatRun {
     const ClientOptions options{.name_space = NamespaceOfRun(record.nonce), .threads = 2};
     for (uint32_t host = 0; host < shape_.nodes + routed; ++host) {
       const auto visit = host < shape_.nodes ? pool_.VisitHost(host) : pool_.VisitOwnHost();
-      engines_.emplace_back(host, Must(Client::Connect(pool_.address(), options)), log_);
+      engines_.emplace_back(host, Must(Client::Connect(pool_.address(), options)), log_, coded);
       if (host < shape_.nodes) hosts_[pool_.AddressOf({Role::kNode, host})] = host;
     }
     if (routed) router_.emplace(shape_.nodes, shape_.node_bytes / kChatBlockBytes / 2);
@@ -369,7 +369,7 @@ Report PlayOnce(const Options& options, const Tuning& tuning, const ChatOptions&
   const double lru_hit_rate = IdealLruHitRate(trace, memory_blocks / shape.replicas);
   Progress(fmt::format("{} requests in {:.0f} s, on {} nodes of {} MB", trace.requests.size(), seconds,
                        shape.nodes, shape.node_bytes / 1'000'000));
-  std::optional<ChatRun> run(std::in_place, record, chat.routed);
+  std::optional<ChatRun> run(std::in_place, record, chat.routed, options.coded());
   const std::vector<Served> served = run->Play(trace, seconds, std::move(faults), options.seed);
   const Report of_disks = chat.disk > 0 ? run->DiskFields() : Report::object();
   run.reset();

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <map>
 
+#include "common/coding.h"
 #include "scenarios/chat/chat_trace.h"
 
 namespace rangewell::bench {
@@ -28,8 +29,21 @@ size_t SharedBlocks(Blocks prompt, Blocks object) {
   return std::ranges::mismatch(prompt, object).in1 - prompt.begin();
 }
 
+size_t BlocksIn(const ObjectInfo& object) { return object.attributes.size() / sizeof(uint64_t) - 1; }
+
 Range RangeOf(const ChatPiece& piece) {
-  return {0, (piece.stop - piece.start) * kChatPageBytes, piece.object.size / kChatLayers, kChatLayers};
+  return {0, (piece.stop - piece.start) * kChatPageBytes, BlocksIn(piece.object) * kChatPageBytes,
+          kChatLayers};
+}
+
+Status Read(Client& client, std::vector<ObjectRead> reads, const std::vector<Coding>& codings,
+            ReadOptions options) {
+  if (std::ranges::all_of(codings, &Coding::plain)) return client.Read(std::move(reads), std::move(options));
+  const auto ended = std::make_shared<std::promise<Status>>();
+  std::future<Status> status = ended->get_future();
+  ReadCoded(client, std::move(reads), codings, std::move(options),
+            [ended](const Status& outcome) { ended->set_value(outcome); });
+  return status.get();
 }
 
 Duration Timeout(double seconds) {
@@ -111,16 +125,18 @@ double ChatEngine::Load(Blocks prompt, std::vector<ChatPiece>& pieces, ChatCalls
   for (size_t count = pieces.size(); count > 0 && done < pieces.size() && arrived < calls.deadline;) {
     Attempt& attempt = attempts.emplace_back();
     std::vector<ObjectRead> reads;
+    std::vector<Coding> codings;
     for (const ChatPiece& piece : std::span(pieces).subspan(done, std::min(count, pieces.size() - done))) {
       const Buffer into = Buffer(*memory).subspan(piece.start * kChatBlockBytes,
                                                   (piece.stop - piece.start) * kChatBlockBytes);
       reads.push_back({ChatKey(prompt[piece.start]), {RangeOf(piece)}, {into}, piece.object.version});
+      codings.push_back({kChatPageBytes, piece.object.size / BlocksIn(piece.object) / kChatLayers});
       attempt.objects.push_back(
           {prompt[piece.start], static_cast<OpId>(Listed(piece.object)[0]), RangeOf(piece), into});
     }
     attempt.call.from = log_.Time();
-    attempt.status = client_->Read(
-        std::move(reads), {.timeout = Timeout(calls.deadline - attempt.call.from), .fail_fast = true});
+    attempt.status = Read(*client_, std::move(reads), codings,
+                          {.timeout = Timeout(calls.deadline - attempt.call.from), .fail_fast = true});
     attempt.call.to = arrived = log_.Time();
     attempt.status.ok() ? done += attempt.objects.size() : count = attempt.objects.size() / 2;
   }
@@ -168,9 +184,11 @@ std::future<Result<bool>> ChatEngine::Put(Blocks blocks) {
   attributes.append(reinterpret_cast<const char*>(blocks.data()), blocks.size_bytes());
   const auto ended = std::make_shared<std::promise<Result<bool>>>();
   auto result = ended->get_future();
-  client_->PutAsync(ChatKey(blocks.front()), {data},
+  const double began = log_.Time();
+  const auto encoded = coded_ ? std::make_shared<Encoded>(data, kChatPageBytes) : nullptr;
+  client_->PutAsync(ChatKey(blocks.front()), {encoded ? encoded->bytes : data},
                     {.timeout = Timeout(kSaveDeadline), .attributes = std::move(attributes)},
-                    [this, put, blocks, memory, ended, began = log_.Time()](const Result<bool>& stored) {
+                    [this, put, blocks, memory, encoded, ended, began](const Result<bool>& stored) {
                       log_.EndPut(put, {began, log_.Time()}, stored);
                       if (stored.ok() && *stored) Remember(blocks);
                       ended->set_value(stored);

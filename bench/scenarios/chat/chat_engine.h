@@ -36,8 +36,8 @@ struct ChatCalls {
 // Safe to use from many threads.
 class ChatEngine {
  public:
-  ChatEngine(uint32_t host, std::unique_ptr<Client> client, ChatLog& log)
-      : host_(host), client_(std::move(client)), log_(log) {}
+  ChatEngine(uint32_t host, std::unique_ptr<Client> client, ChatLog& log, bool coded)
+      : host_(host), client_(std::move(client)), log_(log), coded_(coded) {}
 
   std::vector<ChatPiece> Match(Blocks prompt, size_t start, ChatCalls& calls);
 
@@ -58,6 +58,7 @@ class ChatEngine {
   const uint32_t host_;
   const std::unique_ptr<Client> client_;
   ChatLog& log_;
+  const bool coded_;
   std::mutex mutex_;
   std::unordered_map<uint64_t, std::vector<uint64_t>> objects_seen_;  // Their blocks, by their first.
 };

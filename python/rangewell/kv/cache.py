@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import rangewell
-from rangewell.kv import reasons
+from rangewell.kv import coding, reasons
 from rangewell.kv.layout import Layout
 from rangewell.kv.paged import PagedState
 from rangewell.kv.policy import LoadPolicy
@@ -23,7 +23,7 @@ from rangewell.kv.tree import Boundaries, LookAhead, Match, Piece, host_of, shar
 
 _log = logging.getLogger("rangewell.kv")
 
-_MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES  # As many ids as an object's attributes hold.
+_MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES - 1  # As many ids as fit in an object's attributes, with a mark.
 _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
 _MAX_TOUCHED = 4096
@@ -51,8 +51,20 @@ class PrefixCache:
     the caller computes the rest. `save` raises rangewell.Error.
     """
 
-    def __init__(self, pool: rangewell.Pool, layout: Layout, *, max_object_bytes: int = 400 << 20) -> None:
-        """A save is split into objects of at most `max_object_bytes`, or less if the nodes are small."""
+    def __init__(
+        self,
+        pool: rangewell.Pool,
+        layout: Layout,
+        *,
+        max_object_bytes: int = 400 << 20,
+        code_bf16: bool = coding.BY_DEFAULT,
+    ) -> None:
+        """A save is split into objects of at most `max_object_bytes`, or less if the nodes are small.
+
+        With `code_bf16`, bf16 state in host memory is saved in about three quarters of the bytes, with no
+        loss. Loads take both forms either way.
+        """
+        self._code_bf16 = code_bf16
         self.layout = layout
         self._pool = pool
         self._object_size = ObjectSize(pool, max_object_bytes)
@@ -241,15 +253,23 @@ class PrefixCache:
             info = answers[start]
             if isinstance(info, rangewell.Error) and _is_failure(info):
                 raise info
-            if isinstance(info, rangewell.Error) or not self._begins_with(info, ids[start]):
+            if isinstance(info, rangewell.Error) or not (page := self._page_bytes_in(info, ids[start])):
                 self._boundaries.forget(ids[start])
                 return reasons.reason_of(info) if isinstance(info, rangewell.Error) else reasons.ERROR
             stop = start + shared_blocks(ids, start, info.attributes)
-            if self._boundaries.remember(info.attributes):
+            if self._boundaries.remember(coding.listed_ids(info)):
                 ahead.found_unseen(stop - start)
             blocks = len(info.attributes) // ID_BYTES
             pieces.append(
-                Piece(self._key(prompt, start), info.version, blocks, start, stop, tuple(info.holders))
+                Piece(
+                    self._key(prompt, start),
+                    info.version,
+                    blocks,
+                    start,
+                    stop,
+                    tuple(info.holders),
+                    page_bytes=page,
+                )
             )
             start = stop
         return ""
@@ -273,24 +293,21 @@ class PrefixCache:
                     answers[index] = answer
         return answers
 
-    def _begins_with(self, info: rangewell.ObjectInfo, block_id: bytes) -> bool:
-        blocks, rest = divmod(len(info.attributes), ID_BYTES)
-        return (
-            info.attributes.startswith(block_id)
-            and not rest
-            and info.size == blocks * self.layout.block_bytes
-        )
+    def _page_bytes_in(self, info: rangewell.ObjectInfo, block_id: bytes) -> int | None:
+        """None unless the object holds state that begins with this block."""
+        return coding.stored_page_bytes(self.layout, info) if info.attributes.startswith(block_id) else None
 
     def _read_of(self, piece: Piece, first: int, end: int, into: State) -> rangewell.ObjectRead:
-        page = self.layout.page_bytes
+        page = piece.page_bytes or self.layout.page_bytes
         offset, length, stride = (
             (first - piece.start) * page,
             (end - first) * page,
             piece.object_blocks * page,
         )
         ranges = [rangewell.strided(offset, length, stride, self.layout.layers)]
+        pages = coding.destination(self.layout, page, into.buffers(self.layout, first, end))
         # The version is named because the key may by now hold another continuation.
-        return rangewell.ObjectRead(piece.key, ranges, into.buffers(self.layout, first, end), piece.version)
+        return rangewell.ObjectRead(piece.key, ranges, pages, piece.version)
 
     def _read_in_order(
         self, reads: Sequence[_Read], deadline: float, layers: LayerProgress | None, failed: _Failed
@@ -353,10 +370,11 @@ class PrefixCache:
         listed = b"".join(prompt.ids[start:stop])
         data = state.buffers(self.layout, start, stop)
         try:
+            data, mark = coding.encode(self.layout, data, _left(deadline)) if self._code_bf16 else (data, b"")
             stored = self._pool.put(
                 self._key(prompt, start),
                 data,
-                attributes=listed,
+                attributes=listed + mark,
                 ttl=ttl,
                 timeout=_left(deadline),
                 on_copied=state.give_back if stop == len(prompt.ids) else None,

@@ -16,7 +16,7 @@ import time
 from collections.abc import Callable, Sequence
 
 import rangewell
-from rangewell.kv import reasons
+from rangewell.kv import coding, reasons
 from rangewell.kv.cache import PrefixCache
 from rangewell.kv.layout import Layout
 from rangewell.kv.link import seconds_until
@@ -85,13 +85,17 @@ class HybridCache:
     To match for all tensor-parallel ranks at once, give it the groups of them all.
     """
 
-    def __init__(self, pool: rangewell.Pool, groups: Sequence[Group]) -> None:
+    def __init__(
+        self, pool: rangewell.Pool, groups: Sequence[Group], *, code_bf16: bool = coding.BY_DEFAULT
+    ) -> None:
         self._groups = groups
         self._full = [group for group in groups if group.reach is None]
         self._windows = [group for group in groups if group.reach is not None]
         model = (self._windows or groups)[0].layout.model
         self._index = Group(Layout(model, "checkpoints", 1, 1, 1), alignment_of(groups))
-        self._caches = {group: PrefixCache(pool, group.layout) for group in (*groups, self._index)}
+        self._caches = {
+            group: PrefixCache(pool, group.layout, code_bf16=code_bf16) for group in (*groups, self._index)
+        }
 
     def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Hit:
         deadline = time.monotonic() + timeout

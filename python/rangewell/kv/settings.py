@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import Any, TypeVar
 
 from rangewell import _native
+from rangewell.kv import coding
 
 S = TypeVar("S", bound="Settings")
 
@@ -19,6 +20,7 @@ class Settings:
     match_timeout: float = 0.25
     load_timeout: float = 2.0
     save_timeout: float = 10.0
+    code_bf16: bool = coding.BY_DEFAULT
 
     @classmethod
     def parse(cls: type[S], given: Mapping[str, Any], where: str) -> S:

@@ -23,6 +23,7 @@ class Piece:
     start: int
     stop: int
     holders: tuple[str, ...] = dataclasses.field(default=(), compare=False)  # The nodes' addresses.
+    page_bytes: int = dataclasses.field(default=0, compare=False)  # As stored: fewer if coded. See coding.py.
 
 
 @dataclasses.dataclass(frozen=True)

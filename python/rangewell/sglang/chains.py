@@ -14,6 +14,7 @@ from collections.abc import Sequence
 
 import rangewell
 from rangewell import kv
+from rangewell.kv import coding
 from rangewell.kv.link import seconds_until
 from rangewell.kv.prompt import ID_BYTES
 
@@ -25,8 +26,10 @@ Ids = tuple[bytes, ...]
 class Chains:
     """Thread-safe. What it remembers only says where to look, and never affects what matches."""
 
-    def __init__(self, pool: rangewell.Pool, layout: kv.Layout) -> None:
-        self.cache = kv.PrefixCache(pool, layout)
+    def __init__(
+        self, pool: rangewell.Pool, layout: kv.Layout, *, code_bf16: bool = coding.BY_DEFAULT
+    ) -> None:
+        self.cache = kv.PrefixCache(pool, layout, code_bf16=code_bf16)
         self.pool = pool
         self._lock = threading.Lock()
         self._objects: collections.OrderedDict[bytes, Ids] = collections.OrderedDict()
@@ -63,7 +66,7 @@ class Chains:
         keys = [piece.key for piece in match.pieces]
         for info in self.pool.stat_each(keys, accept_expired=True, timeout=0) if keys else ():
             if isinstance(info, rangewell.ObjectInfo):
-                listed = info.attributes
+                listed = coding.listed_ids(info)
                 self.remember(tuple(listed[at : at + ID_BYTES] for at in range(0, len(listed), ID_BYTES)))
 
 

@@ -95,7 +95,8 @@ class RangewellStorage(HiCacheStorage):
         self._layout = host.layout_of(mem_pool_host, self._config, model, PoolName.KV)
         token_bytes = self._layout.block_bytes // self._layout.block_tokens
         self._deadlines = LoadDeadlines(kv.LoadPolicy(token_bytes, self._settings.load_timeout).timeout)
-        self._link = Link(self._settings, lambda pool: Chains(pool, self._layout), _log)
+        chains = partial(Chains, layout=self._layout, code_bf16=self._settings.code_bf16)
+        self._link = Link(self._settings, chains, _log)
         self._metrics = Metrics(self._config, model)
         # The first rank's pages stand for those of the others, which SGLang then doesn't ask.
         self.kv_event_shard = self._config.tp_rank

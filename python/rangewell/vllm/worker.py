@@ -45,7 +45,9 @@ class WorkerSide:
         self._rank = rank
         self._weights = weights
         self._recorder = recorder
-        self._link = Link(settings, lambda pool: kv.HybridCache(pool, self.groups), _log)
+        self._link = Link(
+            settings, lambda pool: kv.HybridCache(pool, self.groups, code_bf16=settings.code_bf16), _log
+        )
         self._warnings = ThrottledLog(_log)
         # Separate threads, so that no load waits behind a save.
         self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load", _unbind)

@@ -14,10 +14,10 @@ DATA = contents(3_000_000, "damage")
 SPOT = 1_234_567
 
 
-def flip_a_bit(cluster: LocalPool, node: str) -> None:
-    """In every copy of DATA[SPOT] that the process holds."""
+def flip_a_bit(cluster: LocalPool, node: str, data: bytes = DATA) -> None:
+    """In every copy of data[SPOT] that the process holds."""
     process = Path("/proc", str(cluster.processes[node]["pid"]))
-    needle, flips = DATA[SPOT : SPOT + 32], 0
+    needle, flips = data[SPOT : SPOT + 32], 0
     with (process / "mem").open("r+b", buffering=0) as memory:
         for *bounds, name in re.findall(r"^(\w+)-(\w+) rw(.*)", (process / "maps").read_text(), re.M):
             start, end = (int(bound, 16) for bound in bounds)
