@@ -102,10 +102,15 @@ def main() -> None:
         "--model", default="HuggingFaceTB/SmolLM2-135M-Instruct", help="with a byte-level tokenizer"
     )
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument(
+        "--bf16",
+        action="store_true",
+        help="compare bf16 state with and without its code, and leave out the peers, faults and targets",
+    )
     args = parser.parse_args()
     os.environ.update(VLLM_NO_USAGE_STATS="1", LMCACHE_TRACK_USAGE="false", DO_NOT_TRACK="1")
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as servers:
-        engines, pool = vllm_engines.start(servers, Path(folder), args.model)
+        engines, pool = vllm_engines.start(servers, Path(folder), args.model, bf16=args.bf16)
         trial = Trial(engines, args.model)
         warm_up = trial.text(FRESH_TOKENS + TAIL_TOKENS)
         for _ in range(2):
@@ -114,16 +119,22 @@ def main() -> None:
         for _ in range(args.rounds):
             trial.healthy_round(CHATS)
         loaded = {name: engine.tokens_loaded() for name, engine in engines.items()}
-        for fault, figure in ((signal.SIGSTOP, "paused"), (signal.SIGKILL, "dead")):
+        for fault, figure in () if args.bf16 else ((signal.SIGSTOP, "paused"), (signal.SIGKILL, "dead")):
             for process in pool:
                 os.kill(process, fault)
             for _ in range(args.rounds):
                 trial.broken_round(f"{figure}_requests_per_s")
-    targets = trial.targets()
+    targets = {} if args.bf16 else trial.targets()
     report = {"model": args.model, "cores": len(os.sched_getaffinity(0)), "load_average": os.getloadavg()[1]}
     for figure, by_name in trial.samples.items():
         report[figure] = {name: [round(value, 2) for value in values] for name, values in by_name.items()}
-    report["own_cache_over_best_peer"] = max(trial.ratio("hit_ms", peer, "own_cache") for peer in PEERS)
+    if args.bf16:
+        for form in ("", "_tcp"):
+            report[f"coded{form}_over_plain"] = {
+                figure: trial.ratio(figure, f"plain{form}", f"coded{form}") for figure in trial.samples
+            }
+    else:
+        report["own_cache_over_best_peer"] = max(trial.ratio("hit_ms", peer, "own_cache") for peer in PEERS)
     report |= {"tokens_loaded": loaded, "answers": trial.answers, "wrong": trial.wrong, "targets": targets}
     print(json.dumps(report))
     if missed := [name for name, target in targets.items() if not target["met"]]:

@@ -54,21 +54,27 @@ class Engine:
         )
 
 
-def start(servers: contextlib.ExitStack, folder: Path, model: str) -> tuple[dict[str, Engine], list[int]]:
+def start(
+    servers: contextlib.ExitStack, folder: Path, model: str, *, bf16: bool = False
+) -> tuple[dict[str, Engine], list[int]]:
     """Returns the engines by their stores' names, and the ids of the processes of Rangewell's pool."""
-    pool = run_rangewell(servers, folder, STORE_GIB << 30)
-    connectors = {
-        "none": None,
-        "rangewell": {
-            "kv_connector": "RangewellConnector",
-            "kv_connector_extra_config": {"pool": pool["address"]},
-        },
-        "mooncake": _start_mooncake(servers, folder),
-        "lmcache": _start_lmcache(servers, folder),
-    }
+    pool = run_rangewell(servers, folder, (4 if bf16 else 1) * STORE_GIB << 30)
+
+    def rangewell(**settings: object) -> dict:
+        settings["pool"] = pool["address"]
+        return {"kv_connector": "RangewellConnector", "kv_connector_extra_config": settings}
+
+    connectors: dict[str, dict | None] = {"none": None}
+    if bf16:
+        for name in ("plain", "coded", "plain_tcp", "coded_tcp"):
+            connectors[name] = rangewell(namespace=name, code_bf16=name.startswith("coded"))
+    else:
+        connectors["rangewell"] = rangewell()
+        connectors["mooncake"] = _start_mooncake(servers, folder)
+        connectors["lmcache"] = _start_lmcache(servers, folder)
     with concurrent.futures.ThreadPoolExecutor() as threads:
         engines = threads.map(
-            lambda name: _start_vllm(servers, folder, model, name, connectors[name]), connectors
+            lambda name: _start_vllm(servers, folder, model, name, connectors[name], bf16=bf16), connectors
         )
     return dict(zip(connectors, engines, strict=True)), [process["pid"] for process in pool["processes"]]
 
@@ -95,19 +101,20 @@ def _start_lmcache(servers: contextlib.ExitStack, folder: Path) -> dict:
 
 
 def _start_vllm(
-    servers: contextlib.ExitStack, folder: Path, model: str, name: str, connector: dict | None
+    servers: contextlib.ExitStack, folder: Path, model: str, name: str, connector: dict | None, *, bf16: bool
 ) -> Engine:
     port, cores = free_port(), sorted(os.sched_getaffinity(0))
-    # In float32, so that how tokens were batched does not change the answers.
+    dtype = "bfloat16" if bf16 else "float32"  # In float32, how tokens were batched does not change answers.
     options = f"""-m vllm.entrypoints.openai.api_server --host=127.0.0.1 --port={port} --enforce-eager
-        --dtype=float32 --max-model-len=4096 --kv-cache-memory-bytes=1G --gpu-memory-utilization=0.01"""
+        --dtype={dtype} --max-model-len=4096 --kv-cache-memory-bytes=1G --gpu-memory-utilization=0.01"""
     command = [sys.executable, *options.split(), f"--model={model}"]
     if connector:
         command += ["--kv-transfer-config", json.dumps({"kv_role": "kv_both", **connector})]
     environment = MOONCAKE | {
         # All engines compute on the same half of the cores, one at a time.
         "VLLM_CPU_OMP_THREADS_BIND": ",".join(map(str, cores[: min(len(cores) // 2 or 1, 8)])),
-        "VLLM_PLUGINS": "rangewell" if name == "rangewell" else "",
+        "VLLM_PLUGINS": "" if name in ("none", "mooncake", "lmcache") else "rangewell",
+        "RANGEWELL_SHARED_MEMORY": "0" if name.endswith("_tcp") else "1",
         "VLLM_SERVER_DEV_MODE": "1",
         "VLLM_HOST_IP": "127.0.0.1",
         "MOONCAKE_CONFIG_PATH": str(folder / "mooncake.json"),

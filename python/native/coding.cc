@@ -7,23 +7,21 @@
 namespace rangewell::python {
 namespace {
 
-nb::object Encode(nb::handle buffers, size_t page_bytes, nb::handle timeout) {
+uint64_t Encode(nb::handle buffers, size_t page_bytes, nb::handle into, nb::handle timeout) {
   Pace pace(ToTimeout(timeout), /*large=*/true);
-  Loans loans;
+  Loans loans, of_room;
   loans.AcceptDevices();
   const std::vector<ConstBuffer> pages = loans.BorrowToRead(buffers, pace);
+  const std::vector<Buffer> room = of_room.BorrowToWrite(into, pace);
   const uint64_t size = device::TotalSize(pages);
   // Coding a GPU's state would send a quarter fewer bytes. It is off because it has not run on a GPU, where
-  // the processor would have to keep up with the bus. Turn it on once that is timed. See
-  // journal/coding-bf16.md.
-  if (loans.on_device() || page_bytes == 0 || size % page_bytes != 0) return nb::none();
-  const std::pair<nb::object, Buffer> room = NewBytesFor({{0, size}}, pace);
+  // the processor would have to keep up with the bus. Turn it on once that is timed (journal/coding-bf16.md).
+  if (loans.on_device()) return 0;
+  if (page_bytes == 0 || size % page_bytes != 0 || room.size() != 1 || room[0].size() < size) return 0;
   const auto deadline = std::chrono::steady_clock::now() + pace.time_left();
   device::Coding coding;
-  WithoutGil([&] { coding = device::Encode(pages, page_bytes, room.second, deadline); });
-  if (coding.plain()) return nb::none();
-  return nb::handle(reinterpret_cast<PyObject*>(&PyMemoryView_Type))(
-      room.first)[nb::slice(coding.StoredBytes(size))];
+  WithoutGil([&] { coding = device::Encode(pages, page_bytes, room[0], deadline); });
+  return coding.plain() ? 0 : coding.StoredBytes(size);
 }
 
 }  // namespace

@@ -69,8 +69,8 @@ class PageList:
 
 MAX_CODED_PAGE_BYTES: int
 
-def encode(pages: Buffers, page_bytes: int, timeout: float, /) -> memoryview | None:
-    """The slots of src/device/bf16_code.h, or None if the pages are to be stored as they are."""
+def encode(pages: Buffers, page_bytes: int, room: Buffers, timeout: float, /) -> int:
+    """Writes the slots of src/device/bf16_code.h to `room`, and returns their size, or 0 to store `pages`."""
 
 def is_coding(page_bytes: int, slot_bytes: int, /) -> bool:
     """Whether such a page can be stored in such a slot."""

@@ -1,6 +1,7 @@
 """Match, load and save, as calls on a pool."""
 
 import collections
+import contextlib
 import functools
 import logging
 import operator
@@ -64,7 +65,7 @@ class PrefixCache:
         With `code_bf16`, bf16 state in host memory is saved in about three quarters of the bytes, with no
         loss. Loads take both forms either way.
         """
-        self._code_bf16 = code_bf16
+        self._codes = code_bf16 and coding.suits(layout)
         self.layout = layout
         self._pool = pool
         self._object_size = ObjectSize(pool, max_object_bytes)
@@ -368,17 +369,22 @@ class PrefixCache:
         self, prompt: Prompt, state: Lent, start: int, stop: int, deadline: float, ttl: float | None
     ) -> bool:
         listed = b"".join(prompt.ids[start:stop])
-        data = state.buffers(self.layout, start, stop)
+        pages = state.buffers(self.layout, start, stop)
+        form = (
+            coding.encoded(self.layout, stop - start, pages, _left(deadline))
+            if self._codes
+            else contextlib.nullcontext((pages, b""))
+        )
         try:
-            data, mark = coding.encode(self.layout, data, _left(deadline)) if self._code_bf16 else (data, b"")
-            stored = self._pool.put(
-                self._key(prompt, start),
-                data,
-                attributes=listed + mark,
-                ttl=ttl,
-                timeout=_left(deadline),
-                on_copied=state.give_back if stop == len(prompt.ids) else None,
-            )
+            with form as (data, mark):
+                stored = self._pool.put(
+                    self._key(prompt, start),
+                    data,
+                    attributes=listed + mark,
+                    ttl=ttl,
+                    timeout=_left(deadline),
+                    on_copied=state.give_back if stop == len(prompt.ids) else None,
+                )
         except rangewell.Error:
             raise
         except ValueError as refusal:

@@ -5,6 +5,10 @@ mark after the ids in its attributes, and its size tells how much room each page
 does not know a mark takes the object for a miss, since its attributes are not whole ids.
 """
 
+import contextlib
+import mmap
+from collections.abc import Iterator
+
 import rangewell
 from rangewell import _native
 from rangewell.kv.layout import Layout
@@ -13,6 +17,14 @@ from rangewell.kv.prompt import ID_BYTES
 BY_DEFAULT = False
 
 _MARK = b"bf16/1"  # Shorter than an id.
+_MADV_FREE = 8  # A Python that was built for an old libc lacks the name.
+
+_idle_rooms: list[mmap.mmap] = []  # As many as there have been saves at once.
+
+
+def suits(layout: Layout) -> bool:
+    """Other types would come back as exactly, but don't shrink."""
+    return "bfloat16" in layout.dtype or "bf16" in layout.dtype
 
 
 def listed_ids(info: rangewell.ObjectInfo) -> bytes:
@@ -32,13 +44,14 @@ def stored_page_bytes(layout: Layout, info: rangewell.ObjectInfo) -> int | None:
     return slot * units if slot < unit and _native.is_coding(unit, slot) else None
 
 
-def encode(
-    layout: Layout, pages: list[rangewell.Buffers], timeout: float
-) -> tuple[list[rangewell.Buffers], bytes]:
+@contextlib.contextmanager
+def encoded(
+    layout: Layout, blocks: int, pages: list[rangewell.Buffers], timeout: float
+) -> Iterator[tuple[list[rangewell.Buffers], bytes]]:
     """What to put, and what follows the ids in its attributes."""
-    is_bf16 = "bfloat16" in layout.dtype or "bf16" in layout.dtype
-    slots = _native.encode(pages, _units(layout)[0], timeout) if is_bf16 else None
-    return (pages, b"") if slots is None else ([slots], _MARK)
+    with _room(blocks * layout.block_bytes) as room:
+        size = _native.encode(pages, _units(layout)[0], room, timeout)
+        yield ([memoryview(room)[:size]], _MARK) if size else (pages, b"")
 
 
 def destination(layout: Layout, stored: int, pages: list[rangewell.Buffers]) -> rangewell.Buffers:
@@ -53,3 +66,24 @@ def _units(layout: Layout) -> tuple[int, int]:
     while unit > _native.MAX_CODED_PAGE_BYTES and unit % 4 == 0:
         unit //= 2
     return unit, layout.page_bytes // unit
+
+
+@contextlib.contextmanager
+def _room(size: int) -> Iterator[mmap.mmap]:
+    """New memory costs more than coding does, so it is used again. Meanwhile the kernel may take it back."""
+    room = None
+    with contextlib.suppress(IndexError):
+        room = _idle_rooms.pop()
+    if room is None or len(room) < size:
+        room = mmap.mmap(-1, 1 << size.bit_length(), flags=mmap.MAP_PRIVATE)
+        _advise(room, mmap.MADV_HUGEPAGE)
+    try:
+        yield room
+    finally:
+        _advise(room, _MADV_FREE)
+        _idle_rooms.append(room)
+
+
+def _advise(room: mmap.mmap, advice: int) -> None:
+    with contextlib.suppress(OSError):  # Not every kernel takes it.
+        room.madvise(advice)

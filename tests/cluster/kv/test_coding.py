@@ -1,5 +1,6 @@
 """bf16 state is stored in fewer bytes, and comes back with every bit."""
 
+import concurrent.futures
 import dataclasses
 import random
 
@@ -8,8 +9,8 @@ import pytest
 
 import rangewell
 from cluster.faults.test_damage import flip_a_bit
-from local_pool import PATIENCE, contents, eventually
-from rangewell import _native, kv
+from local_pool import PATIENCE, contents
+from rangewell import kv
 
 LAYERS, BLOCKS, BLOCK, PAGE_BYTES = 6, 50, 4, 16384
 LAYOUT = kv.Layout("model", "torch.bfloat16", LAYERS, PAGE_BYTES // BLOCK, BLOCK)
@@ -72,6 +73,18 @@ def test_a_chain_of_both_forms_loads_in_every_cache_and_into_a_device(pool, devi
     pages = device.pages(device.memory(tensor), list(range(BLOCKS)))
     assert cache_on(pool).load(match, pages, timeout=PATIENCE) == PROMPT.tokens
     assert np.array_equal(device.fetch(tensor), state)
+
+
+def test_saves_at_once_and_of_growing_sizes_do_not_mix(pool):
+    cache = cache_on(pool)
+
+    def is_kept(blocks: int) -> bool:
+        state = bf16_state(blocks, (LAYERS, blocks, PAGE_BYTES))
+        match = save(cache, state, kv.Prompt.from_hashes(range(blocks), BLOCK, adapter=str(blocks)))
+        return np.array_equal(load(cache, match), state) and shares_stored(pool, match) == [0.75]
+
+    with concurrent.futures.ThreadPoolExecutor(4) as threads:
+        assert all(threads.map(is_kept, range(1, BLOCKS, 2)))
 
 
 def test_a_layer_is_announced_when_it_has_been_decoded(pool):
@@ -145,10 +158,10 @@ def test_a_damaged_slot_is_never_decoded(start_pool):
     with cluster.connect() as pool:
         state, cache = bf16_state(), cache_on(pool)
         match = save(cache, state)
-        slots = _native.encode(state, PAGE_BYTES, PATIENCE)
+        slots = pool.read(match.pieces[0].key, timeout=PATIENCE)
         for node in cluster.names("node"):
-            flip_a_bit(cluster, node, bytes(slots))
+            flip_a_bit(cluster, node, slots)
         into = np.zeros_like(state)
         assert cache.load(match, kv.Tensors(list(into)), timeout=PATIENCE) == 0
         assert ((into == state) | (into == 0)).all()
-        eventually(lambda: pool.counters()["failed_checks"])
+        assert pool.counters()["failed_checks"] > 0
