@@ -14,6 +14,7 @@ from rangewell import _native
 HOST = -1
 """Stands for host memory where a GPU's number is expected."""
 
+_DECODER = -2  # The pipeline through which coded objects are read into host memory.
 _DEFAULT_STREAM = 0
 
 _lock = threading.Lock()
@@ -35,7 +36,7 @@ def _start(device: int) -> Future[_native.Pipeline]:
 
     def run() -> None:
         try:
-            pipeline.set_result(_native.Pipeline(device, decoder=device == HOST))
+            pipeline.set_result(_native.Pipeline(max(device, HOST), decoder=device == _DECODER))
         except Exception as error:
             with _lock:
                 del _pipelines[device]  # The next call tries again.
@@ -66,7 +67,7 @@ def current_stream(tensor: object, device: int) -> int:
 
 def fence_for(tensor: object, device: int, patience: float) -> _native.Fence | None:
     """For a call with a tensor on a GPU, or a read that decodes. None if its pipeline is still starting."""
-    pipeline = _start(device)
+    pipeline = _start(_DECODER if device == HOST else device)
     if not pipeline.done() and not wait([pipeline], patience).done:
         return None
     return pipeline.result().fence(current_stream(tensor, device))
