@@ -34,6 +34,8 @@ void Standby::FollowMap() {
     const uint64_t followed = stands_by ? owner->id() : 0;
     if (followed != 0) owners.insert(followed);
     Mirror& mirror = mirrors_[shard];
+    const bool owned = owner != nullptr && owner->id() == member_;
+    mirror.owned_since = owned ? std::min(mirror.owned_since, loop_.Now()) : kNever;
     if (std::exchange(mirror.owner, followed) == followed) continue;
     mirror.following = false;
     Replace(mirror.incoming, nullptr);
@@ -222,9 +224,14 @@ bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& pl
 }
 
 // While its streams from the nodes live, a mirror hears of every commit from its owner or from them. So an
-// ordinary failover asks no node.
+// ordinary failover asks no node. Nor does it age while this server takes the shard over, however long that
+// takes, since nobody else can change the shard.
 bool Standby::AskNodes(uint32_t shard, const std::string& key, wire::Placement& placement) {
-  if (shard < mirrors_.size() && loop_.Now() < mirrors_[shard].fed_at + kSilenceLimit) return false;
+  if (shard < mirrors_.size()) {
+    const Mirror& mirror = mirrors_[shard];
+    const Time changed_until = std::min(loop_.Now(), membership_.confirmed() ? mirror.owned_since : kNever);
+    if (changed_until < mirror.fed_at + kSilenceLimit) return false;
+  }
   return canvass_.Lookup(key, placement);
 }
 

@@ -52,6 +52,7 @@ class Standby {
     std::shared_ptr<Index> incoming;  // A fresh copy, which replaces `index` when it is whole.
     std::shared_ptr<Index> reported;  // What only nodes have told of. It is for lookups alone.
     Time fed_at = kLongAgo;
+    Time owned_since = kNever;  // By this server, as the map has it.
   };
   struct Named {
     wire::NodeName name;
