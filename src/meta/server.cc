@@ -76,7 +76,7 @@ void Server::FollowMap() {
   if (std::exchange(announced_members_, members) == members && !new_generation) return;
   nodes_->AnnounceMembers();
   for (const auto& [id, peer] : peers_) {
-    if (peer.follows_map) Send(id, 0, MapMessage());
+    if (peer.follows_map) map_news_.Add(id);
   }
 }
 
@@ -169,7 +169,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     case wire::Message::kQuotaCall:
       return respond(quotas_->Answer(message.quota_call()));
     case wire::Message::kGetMap:
-      peers_.at(peer).follows_map = true;
+      peers_.at(peer).follows_map = !message.get_map().once();
       return respond(MapMessage());
     case wire::Message::kDescribe:
       return RefreshCensus([this, respond, grant = channel->grant()] {

@@ -52,7 +52,7 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    bool follows_map = false;  // It has asked for the map.
+    bool follows_map = false;  // See wire::GetMap.
   };
 
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
@@ -93,6 +93,7 @@ class Server {
   std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
   uint64_t announced_generation_ = 0;
   std::vector<uint64_t> announced_members_;
+  Fanout map_news_{loop_, [this](uint64_t peer) { Send(peer, 0, MapMessage()); }};
   Roster roster_;
   AddressChecks address_checks_{loop_, config_.credentials, roster_,
                                 [this](NodeId node) { shards_->ReviewEntriesOf(node); }};

@@ -29,6 +29,7 @@ constexpr int kSilencesPerRedialPause = 4;
 constexpr Duration kLongestRedialPause = 200ms;
 constexpr Duration kCheckSeedsEvery = 1s;
 constexpr size_t kMaxFormerMembers = 16;
+constexpr size_t kInformants = 2;
 // A server that has been silent this long would have been replaced if it had failed, unless the ledger is
 // away.
 constexpr Duration kForwardAfter = 2 * kTakeoverWait;
@@ -55,7 +56,14 @@ Router::Router(io::Loop& loop, access::CredentialsPtr credentials, PoolAddress a
 
 Router::Route Router::RouteFor(uint64_t key_hash) const {
   if (routes_.empty() || given_two_pools()) return {};
-  return routes_[ShardOf(key_hash, routes_.size())];
+  const uint32_t shard = ShardOf(key_hash, routes_.size());
+  std::optional<Route>& route = routes_[shard];
+  if (route) return *route;
+  const auto caller = [&](const wire::Member* member) {
+    return member != nullptr ? callers_.at(member->address()).get() : nullptr;
+  };
+  return route.emplace(Route{caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard)),
+                             caller(wire::FormerStandbyOf(map_, shard))});
 }
 
 std::string Router::TwoPoolsMessage() const {
@@ -178,9 +186,8 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
     }
     commit->Finish(nullptr);
   };
-  commit->timer->Set(loop_.Now() + kCallTimeout / 2, [&server = commit->server, answered] {
-    wire::Message call;
-    call.mutable_get_map();
+  commit->timer->Set(loop_.Now() + kCallTimeout / 2, [this, &server = commit->server, answered] {
+    wire::Message call = MapCall(server);
     server.Call(call, kCallTimeout / 2, answered);
   });
 }
@@ -250,13 +257,31 @@ void Router::VouchFor(const std::string& address) {
       doubtful_seeds_, [](const auto& seed) { return seed.second == Seed::kInAnotherPool; });
 }
 
-// An idle client would otherwise not hear of new servers, and all that it knows might leave.
+// An idle client would otherwise not hear of new servers, and all that it knows might leave. If every server
+// told every client, a server's death would cost a map for each pair.
+void Router::ChooseInformants() {
+  std::erase_if(informants_, [&](const auto& each) { return wire::FindMember(map_, each.first) == nullptr; });
+  const uint64_t first = loop_.Random();
+  for (int i = 0; i < map_.members_size() && informants_.size() < kInformants; ++i) {
+    const wire::Member& member = map_.members(static_cast<int>((first + i) % map_.members_size()));
+    wire::Caller& server = CallerFor(member.address());
+    if (informants_.emplace(member.id(), &server).second) FetchMap(server, kCallTimeout, [](bool) {});
+  }
+  if (!in_touch_timer_->pending()) KeepInTouch();
+}
+
 void Router::KeepInTouch() {
-  if (!in_touch_timer_) in_touch_timer_ = loop_.NewTimer();
   in_touch_timer_->Set(loop_.Now() + kKeepInTouchEvery, [this] {
+    for (const auto& [member, server] : informants_) FetchMap(*server, kCallTimeout, [](bool) {});
     Refresh();
     KeepInTouch();
   });
+}
+
+wire::Message Router::MapCall(const wire::Caller& server) const {
+  wire::Message call;
+  call.mutable_get_map()->set_once(std::ranges::count(std::views::values(informants_), &server) == 0);
+  return call;
 }
 
 bool Router::MayFetchMap() {
@@ -393,8 +418,7 @@ void Router::NoteFormerMember(const std::string& address) {
 }
 
 void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done) {
-  wire::Message call;
-  call.mutable_get_map();
+  wire::Message call = MapCall(server);
   const Time asked = loop_.Now();
   server.Call(call, timeout, [this, &server, asked, done = std::move(done)](wire::Message* answer) {
     bool answered = answer != nullptr && answer->has_map();
@@ -442,8 +466,7 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
   auto node_request =
       std::make_shared<NodeRequest>(NodeRequest{std::move(other), map_.pool_id(), servers.size()});
   for (size_t i = 0; i < servers.size(); ++i) {
-    wire::Message call;
-    call.mutable_get_map();
+    wire::Message call = MapCall(CallerFor(servers[i]));
     CallerFor(servers[i])
         .Call(call, kCallTimeout, [this, node_request, seed = i < seeds_.size()](wire::Message* answer) {
           if (node_request->unanswered == 0) return;
@@ -477,17 +500,13 @@ void Router::Adopt(wire::Message& message) {
   if (!first_proven && !gone_back && SamePool(map, map_) && age(map) <= age(map_)) return;
   adopted_at_ = loop_.Now();
   const wire::PoolMap before = std::exchange(map_, std::move(map));
-  auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
-  KeepInTouch();
+  for (const wire::Member& member : map_.members()) CallerFor(member.address());
+  ChooseInformants();
   if (proven_) {
     for (const wire::Member& member : map_.members()) VouchFor(member.address());
   }
   CheckSeeds();
-  routes_.clear();
-  for (int shard = 0; shard < map_.shards_size(); ++shard) {
-    routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard)),
-                       caller(wire::FormerStandbyOf(map_, shard))});
-  }
+  routes_.assign(map_.shards_size(), std::nullopt);
   if (!SamePool(before, map_)) former_members_.clear();
   for (const wire::Member& member : before.members()) {
     if (std::ranges::count(map_.members(), member.address(), &wire::Member::address) > 0) continue;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -87,7 +88,9 @@ class Router {
   void CheckSeeds();
   void NoteSeed(const std::string& address, const wire::Message& answer);
   void VouchFor(const std::string& address);
+  void ChooseInformants();
   void KeepInTouch();
+  wire::Message MapCall(const wire::Caller& server) const;
   bool MayFetchMap();
   void Adopt(wire::Message& message);
 
@@ -106,7 +109,9 @@ class Router {
   std::deque<std::string> former_members_;  // The latest to have left the map, which may come back.
   bool proven_ = false;                     // See wire::Message.
   uint64_t stranger_ = 0;                   // A pool that has been seen to live beside the client's.
-  std::vector<Route> routes_;               // By shard.
+  // By shard. Each is worked out when it is first needed, since a handover makes a map for each server.
+  mutable std::vector<std::optional<Route>> routes_;
+  std::map<uint64_t, wire::Caller*> informants_;  // The members that tell it when the members change.
   Time adopted_at_ = kLongAgo;
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
@@ -115,7 +120,7 @@ class Router {
   Time one_had_same_map_ = kLongAgo;
   Time two_had_same_map_ = kLongAgo;
   std::map<const wire::Caller*, Time> next_dial_;
-  std::unique_ptr<io::Timer> in_touch_timer_;
+  std::unique_ptr<io::Timer> in_touch_timer_ = loop_.NewTimer();
   std::map<const wire::Caller*, Time> next_probe_;  // Of whether they can be reached again.
   Time outsiders_asked_ = kLongAgo;
   size_t next_server_ = 0;

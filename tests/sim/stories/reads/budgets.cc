@@ -1,20 +1,12 @@
 // What a pool does about late or dead servers has a budget, which must not slow the answer to a real fault.
+#include "stories/messages.h"
 #include "stories/story.h"
-#include "wire/message_counts.h"
 
 namespace rangewell::sim {
 namespace {
 
 class Budgets : public Story {
  protected:
-  // By all the programs together.
-  static uint64_t Messages(std::string_view kind, wire::Direction direction = wire::Direction::kSent) {
-    for (const wire::MessageCount& count : wire::MessageCounts()) {
-      if (count.kind == kind && count.direction == direction) return count.messages;
-    }
-    return 0;
-  }
-
   static std::string Key(int number) { return std::to_string(number); }
 
   // Client 1 looks up absent keys, and the owner's answer to every fourth is late.
