@@ -20,8 +20,9 @@ class Fanout {
   }
 
  private:
-  static constexpr int kPeersPerTurn = 32;
-  static constexpr Duration kBetweenTurns = 50us;  // So that the loop looks at its sockets first.
+  // The peers' answers come at the same pace, and with them this takes about a third of the loop's time.
+  static constexpr int kPeersPerTurn = 8;
+  static constexpr Duration kBetweenTurns = 1ms;
 
   void Turn() {
     for (int left = kPeersPerTurn; left > 0 && !order_.empty(); --left) {

@@ -320,6 +320,7 @@ void Roster::Send(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_
   RW_CHECK(node.up());
   order.set_id(on_response ? ++last_order_ : 0);
   node.channel->Send(order);
+  ++node.orders_sent;
   if (on_response) node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
 }
 

@@ -79,6 +79,7 @@ struct NodeInfo {
   int repairs_failed = 0;      // In a row.
   Time doubted_at = kLongAgo;  // It last showed then that it fails its repairs, or is slow with them.
   std::map<uint64_t, OnResponse> orders = {};
+  uint64_t orders_sent = 0;  // Also those that get no answer.
   PendingUses pending_uses = {};
 
   bool up() const { return channel != nullptr; }

@@ -53,8 +53,8 @@ bool Shard::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   return true;
 }
 
-void Shard::EndInventory(NodeId node) {
-  const auto end = [this, node, serial = tenure_.attachments()[node].serial] {
+void Shard::EndInventory(NodeId node, uint32_t serial) {
+  const auto end = [this, node, serial] {
     const Attachment& attachment = tenure_.attachments()[node];
     if (attachment.serial != serial || attachment.state != Attachment::kListing) return;
     last_inventory_ = services_.loop.Now();
@@ -63,6 +63,7 @@ void Shard::EndInventory(NodeId node) {
   };
   // The standby may take it for a node whose copies it knows, so it must hear of them before they are served.
   const Attachment& attachment = tenure_.attachments()[node];
+  if (attachment.serial != serial || attachment.state != Attachment::kListing) return;
   attachment.from_disk || attachment.behind
       ? services_.feed.WhenMirrored(tenure_.shard(), lifetime_.Guard(end))
       : end();

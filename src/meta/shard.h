@@ -65,9 +65,9 @@ class Shard {
   void FollowViews();
   bool FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat);
   [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);
-  // These two are called only while the node is listing what it holds.
+  // Called only while the node is listing what it holds.
   void TakeItem(NodeId node, const wire::Inventory::Item& item) { reports_.TakeItem(node, item); }
-  void EndInventory(NodeId node);
+  void EndInventory(NodeId node, uint32_t serial);  // Does nothing if that attachment has ended.
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
   void NodeDown(NodeId node);
   void ReviewAll();

@@ -338,10 +338,29 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   inventory_pacer_.Answer(services_.roster[node], inventory);
   if (inventory.more()) return;
   if (services_.roster[node].stuck) NoteIfStuck(services_.roster[node]);
+  EndInventories(services_.roster[node], listed);
+}
+
+// A node counts as having only what the index says, so it must first have obeyed the orders that its items
+// have caused. It answers any further order after those.
+void ShardSet::EndInventories(NodeInfo& node, const std::map<uint32_t, Shard*>& listed) {
+  std::vector<std::pair<uint32_t, uint32_t>> serials;
+  bool ordered = false;
   for (const auto& [index, shard] : listed) {
-    shard->EndInventory(node);
-    if (shard->HeardFromAllNodes()) services_.standby.Keep(index, shard->tenure().index());
+    const Attachment& attachment = shard->tenure().attachments()[node.id];
+    serials.emplace_back(index, attachment.serial);
+    ordered |= attachment.orders_before != node.orders_sent;
   }
+  auto end = [this, id = node.id, serials = std::move(serials)](wire::Response*) {
+    for (const auto& [index, serial] : serials) {
+      Shard* shard = Find(index);
+      if (shard == nullptr) continue;
+      shard->EndInventory(id, serial);
+      if (shard->HeardFromAllNodes()) services_.standby.Keep(index, shard->tenure().index());
+    }
+  };
+  if (!ordered) return end(nullptr);
+  services_.roster.Send(node, Catalog::OrderFor(wire::Order::SEND_ITEM, "", {}), std::move(end));
 }
 
 // An entry may still have a copy on such a node, until the inventory of the next to have its id.

@@ -79,6 +79,7 @@ class ShardSet {
 
   uint32_t IndexOf(const std::string& key) const;
   void ContinueCensuses(size_t shards_left, Duration worked);
+  void EndInventories(NodeInfo& node, const std::map<uint32_t, Shard*>& listed);
   void NoteIfStuck(NodeInfo& node) const;
   void StartEpochs();
   void EndEpoch(uint32_t index);

@@ -7,7 +7,7 @@
 namespace rangewell::wire {
 
 // Of the messages between nodes and meta servers. Each side refuses another. Clients have no part in it.
-inline constexpr uint32_t kControlVersion = 2;
+inline constexpr uint32_t kControlVersion = 3;
 
 // Above every stamp of an earlier generation, and below every one of its own.
 inline Stamp StartOf(const Generation& generation) {

@@ -7,17 +7,12 @@ namespace {
 
 constexpr size_t kMaxSending = 2;     // One is on its way while the server takes the other.
 constexpr Duration kPatience = 10ms;  // After that, a slow node no longer holds up the others.
-constexpr int kMinItemsToPace = 32;   // An inventory has ended, or nearly, when a message has fewer.
 
 }  // namespace
 
 void InventoryPacer::Answer(const NodeInfo& node, const wire::Inventory& taken) {
   std::erase_if(sending_, [&](const Sending& each) { return each.node == node.id; });
-  if (taken.items_size() < kMinItemsToPace) {
-    node.channel->Send(wire::ResponseMessage(wire::OK));
-  } else {
-    waiting_.push_back({node.id, node.stream});
-  }
+  if (taken.more()) waiting_.push_back({node.id, node.stream});
   AnswerNext();
 }
 

@@ -77,6 +77,7 @@ bool Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
   if (open && stay != 0 && attachment.state == Attachment::kReported && MayList(attachment)) {
     AskForInventory(node.id, attachment, news());
     attachment.listed_in = stay;
+    attachment.orders_before = node.orders_sent;
     Move(node.id, Attachment::kListing);
   }
   // A grant of another stay makes the node end the attachment.

@@ -30,7 +30,8 @@ struct Attachment {
 
   uint32_t serial = 0;  // No other attachment at this server has the same.
   Time asked;
-  bool awaits_log = false;  // The draft, as it was when it reported, does not count yet.
+  bool awaits_log = false;     // The draft, as it was when it reported, does not count yet.
+  uint64_t orders_before = 0;  // Those that the node had been sent when it was asked for its inventory.
   bool sync_sent = false;
   // These are indexes in the log.
   uint64_t mark_sent = 0;

@@ -276,13 +276,12 @@ void Tenure::TakeOver() {
   found_ = {};
 }
 
-// An epoch's first entry goes to every node, and a later one to a few.
+// The other nodes get the mark of an epoch's first entry when they are asked for their inventories.
 void Tenure::GatherWitnesses() {
   const Time now = services_.loop.Now();
-  const size_t needed = open() ? kWitnesses : SIZE_MAX;
   const bool ask = now >= more_witnesses_at_;
   if (ask) more_witnesses_at_ = now + kLookAgainAfter;
-  if (attachments_.GatherWitnesses(needed, ask ? needed : 0) && (open() || HeardEveryone()))
+  if (attachments_.GatherWitnesses(kWitnesses, ask ? kWitnesses : 0) && (open() || HeardEveryone()))
     log_.Count(attachments_.HasWitness());
 }
 

@@ -2,8 +2,8 @@
 // nodes and its log, and not its keys.
 //
 // The new owner reads the log, attaches every node that has dialed it, and compares their marks with the
-// log. If the log has lost anything, it halts the pool. Otherwise it logs its epoch, gives all those nodes
-// the new mark, and only then opens the shard.
+// log. If the log has lost anything, it halts the pool. Otherwise it logs its epoch, and opens the shard once
+// that entry counts.
 #pragma once
 
 #include <map>

@@ -1,6 +1,5 @@
 #include "node/control/inventory.h"
 
-#include "base/check.h"
 #include "base/limits.h"
 #include "wire/fields.h"
 
@@ -11,7 +10,7 @@ constexpr size_t kReplicasPerMessage = 512;
 // A server paces an inventory by its answers, but cannot put the first message off.
 constexpr size_t kReplicasInFirstMessage = 32;
 constexpr size_t kReplicasPerLookup = 32 * kReplicasPerMessage;
-// The last message with replicas also has the failures and the relays.
+// The last message also has the failures and the relays.
 static_assert(kReplicasPerMessage + 2 * Store::kFailuresRemembered + RelayCache::kMaxRelays <=
               kMaxItemsPerReport);
 
@@ -44,15 +43,8 @@ bool IsListed(const Replica& replica) { return replica.stage >= Stage::kPrepared
 
 }  // namespace
 
-const wire::Message* InventoryStream::Add(const std::map<uint32_t, uint64_t>& terms, Store& store,
-                                          size_t shard_count, Time now) {
+void InventoryStream::Add(const std::map<uint32_t, uint64_t>& terms) {
   for (const auto& [shard, term] : terms) waiting_[shard] = term;
-  return unanswered_ ? nullptr : Next(store, shard_count, now);
-}
-
-const wire::Message* InventoryStream::Answered(Store& store, size_t shard_count, Time now) {
-  unanswered_ = false;
-  return Next(store, shard_count, now);
 }
 
 void InventoryStream::Cancel(const std::set<uint32_t>& shards) {
@@ -65,15 +57,12 @@ void InventoryStream::Cancel(const std::set<uint32_t>& shards) {
   }
 }
 
-const wire::Message* InventoryStream::Next(Store& store, size_t shard_count, Time now) {
+const wire::Message* InventoryStream::Next(Store& store, Time now) {
   const bool first = listing_.empty();
+  if (unanswered_ || (first && waiting_.empty())) return nullptr;
   if (first) {
-    if (waiting_.empty()) return nullptr;
-    RW_CHECK(store.shard_count() == shard_count);
     listing_.swap(waiting_);
     resume_at_ = {listing_.begin()->first, Version()};
-  }
-  if (first || !resume_at_) {
     message_ = wire::Message();
     for (const auto& [index, term] : listing_) {
       wire::Inventory::Shard& shard = *message_.mutable_inventory()->add_shards();
@@ -81,19 +70,22 @@ const wire::Message* InventoryStream::Next(Store& store, size_t shard_count, Tim
       shard.set_term(term);
     }
   }
-  wire::Inventory& inventory = *message_.mutable_inventory();
-  unanswered_ = true;
-  inventory.set_more(resume_at_.has_value());
-  if (!resume_at_) {
-    listing_.clear();
-    std::erase_if(behind_, [&](const auto& shard) { return !waiting_.contains(shard.first); });
-    return &message_;
-  }
-
   ListReplicas(store, first ? kReplicasInFirstMessage : kReplicasPerMessage, now);
-  if (resume_at_) return &message_;
+  unanswered_ = resume_at_.has_value();
+  message_.mutable_inventory()->set_more(unanswered_);
+  if (unanswered_) return &message_;
 
-  const auto asked_for = [&](uint64_t key_hash) { return listing_.contains(ShardOf(key_hash, shard_count)); };
+  ListFailuresAndRelays(store);
+  listing_.clear();
+  std::erase_if(behind_, [&](const auto& shard) { return !waiting_.contains(shard.first); });
+  return &message_;
+}
+
+void InventoryStream::ListFailuresAndRelays(Store& store) {
+  wire::Inventory& inventory = *message_.mutable_inventory();
+  const auto asked_for = [this, shards = store.shard_count()](uint64_t key_hash) {
+    return listing_.contains(ShardOf(key_hash, shards));
+  };
   for (const Holding& failure : store.RecentFailures()) {
     if (asked_for(failure.key_hash))
       Name(*inventory.add_items(), failure.key, failure.version, wire::Inventory::FAILED)
@@ -102,7 +94,6 @@ const wire::Message* InventoryStream::Next(Store& store, size_t shard_count, Tim
   for (const auto& relay : store.relays().List()) {
     if (asked_for(StableHash(relay->options().key))) Describe(relay->options(), *inventory.add_items());
   }
-  return &message_;
 }
 
 void InventoryStream::ListReplicas(Store& store, size_t budget, Time now) {

@@ -15,11 +15,11 @@ namespace rangewell::node {
 
 class InventoryStream {
  public:
-  // Each of these gives the message to send now, or null. It is good until the next call.
   // `terms` has the shards that the server has just asked for. They wait for the end of a pass under way.
-  const wire::Message* Add(const std::map<uint32_t, uint64_t>& terms, Store& store, size_t shard_count,
-                           Time now);
-  const wire::Message* Answered(Store& store, size_t shard_count, Time now);
+  void Add(const std::map<uint32_t, uint64_t>& terms);
+  void Answered() { unanswered_ = false; }
+  // The message to send now, or null. It is good until the next call.
+  const wire::Message* Next(Store& store, Time now);
 
   // Their attachments have ended. What is left of a pass must not stand for the inventory of the next.
   void Cancel(const std::set<uint32_t>& shards);
@@ -30,7 +30,7 @@ class InventoryStream {
   }
 
  private:
-  const wire::Message* Next(Store& store, size_t shard_count, Time now);
+  void ListFailuresAndRelays(Store& store);
   void ListReplicas(Store& store, size_t budget, Time now);
 
   std::map<uint32_t, uint64_t> listing_;  // The term of each shard in the pass that is under way.
@@ -40,7 +40,7 @@ class InventoryStream {
     uint32_t shard = 0;
     Version version;
   };
-  std::optional<Position> resume_at_;  // None once all has been listed.
+  std::optional<Position> resume_at_;  // None between passes.
   wire::Message message_;              // Its items are written over, so that listing allocates nothing.
   bool unanswered_ = false;
 };

@@ -263,7 +263,8 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
     store_.leases().SetEnd(shards_.lease().ends());
   }
   if (message.has_response()) {
-    if (const auto* next = link.inventory.Answered(store_, shards_.size(), loop_.Now())) link.Send(*next);
+    link.inventory.Answered();
+    SendInventory(link);
   }
   if (message.has_lookup()) {
     for (wire::Message& found : AnswerLookup(store_, message.lookup(), loop_.Now()))
@@ -446,7 +447,12 @@ void OwnerLinks::HandleShards(Link& link) {
   reports_.TakeUses(link, {});
   if (heartbeat.wants_answer()) SendHeartbeat(link);
   SendReports(std::move(effects.reports));
-  if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now)) link.Send(*first);
+  link.inventory.Add(effects.to_list);
+  SendInventory(link);
+}
+
+void OwnerLinks::SendInventory(Link& link) {
+  while (const wire::Message* next = link.inventory.Next(store_, loop_.Now())) link.Send(*next);
 }
 
 void OwnerLinks::DropWhatMayBeStale(const ShardTable::Effects& effects) {

@@ -76,6 +76,7 @@ class OwnerLinks {
   void Detach(const std::set<uint32_t>& shards);
   void EndSparesWithoutOwners();
   void HandleShards(Link& link);
+  void SendInventory(Link& link);
   void DropWhatMayBeStale(const ShardTable::Effects& effects);
   void FollowClock(const Link& link);
   std::vector<Link*> SendLosses();  // Says to whom.

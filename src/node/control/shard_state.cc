@@ -106,7 +106,7 @@ void ShardState::TakeNews(const wire::ShardNews& news) {
 bool ShardState::Sync() {
   if (stage_ == Stage::kAttached) return false;
   stage_ = Stage::kSynced;
-  current_ = unreported_ = true;
+  unreported_ |= !std::exchange(current_, true);
   from_disk_ = kept_by_order_ = false;
   memory_synced_.reset();
   return true;

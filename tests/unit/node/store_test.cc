@@ -155,8 +155,8 @@ TEST_F(StoreTest, AnInventoryCostsOnlyItsShardsAndListsEachReplicaThatStaysOnce)
 
   InventoryStream stream;
   size_t messages = 0;
-  for (const wire::Message* message = stream.Add(asked, *store_, kShards, Time()); message != nullptr;
-       message = stream.Answered(*store_, kShards, Time()), ++messages) {
+  stream.Add(asked);
+  for (; const wire::Message* message = stream.Next(*store_, Time()); stream.Answered(), ++messages) {
     for (const wire::Inventory::Item& item : message->inventory().items()) {
       if (item.state() == wire::Inventory::FAILED) continue;
       const auto listed = expected.extract(item.key());
