@@ -35,7 +35,7 @@ wire::TierFigures Sum(const std::vector<wire::TierFigures>& tiers) {
   return sum;
 }
 
-void Add(const wire::NamespaceFigures& figures, wire::NamespaceFigures& sum) {
+void AddUp(const wire::NamespaceFigures& figures, wire::NamespaceFigures& sum) {
   sum.set_bytes(sum.bytes() + figures.bytes());
   sum.set_memory_bytes(sum.memory_bytes() + figures.memory_bytes());
   sum.set_replicas(sum.replicas() + figures.replicas());
@@ -45,27 +45,24 @@ void Add(const wire::NamespaceFigures& figures, wire::NamespaceFigures& sum) {
 
 }  // namespace
 
-void AddFigures(const std::deque<NodeInfo>& nodes, const wire::PoolMap& map, const access::Grant& grant,
-                wire::Description& description) {
-  const auto visible = [&](const std::string& name) { return grant.Allows(access::Right::kWatch, name); };
-  std::map<std::string_view, wire::NamespaceFigures> sums;
+void Figures::Add(const NodeInfo& node) {
+  memories_.push_back(node.heartbeat.memory_tier());
+  if (node.heartbeat.has_disk_tier()) disks_.push_back(node.heartbeat.disk_tier());
+  for (const wire::NamespaceFigures& figures : node.name_spaces) {
+    if (grant_.Allows(access::Right::kWatch, figures.name())) AddUp(figures, sums_[figures.name()]);
+  }
+}
+
+void Figures::MoveTo(wire::Description& description, const wire::PoolMap& map) {
   for (const auto& quota : map.settings().quotas()) {
-    if (visible(quota.name_space())) sums[quota.name_space()].set_quota(quota.bytes());
+    if (grant_.Allows(access::Right::kWatch, quota.name_space()))
+      sums_[quota.name_space()].set_quota(quota.bytes());
   }
-  std::vector<wire::TierFigures> memories, disks;
-  for (const NodeInfo& node : nodes) {
-    if (!node.up()) continue;
-    memories.push_back(node.heartbeat.memory_tier());
-    if (node.heartbeat.has_disk_tier()) disks.push_back(node.heartbeat.disk_tier());
-    for (const wire::NamespaceFigures& figures : node.name_spaces) {
-      if (visible(figures.name())) Add(figures, sums[figures.name()]);
-    }
-  }
-  *description.mutable_memory_tier() = Sum(memories);
-  if (!disks.empty()) *description.mutable_disk_tier() = Sum(disks);
+  *description.mutable_memory_tier() = Sum(memories_);
+  if (!disks_.empty()) *description.mutable_disk_tier() = Sum(disks_);
 
   auto& listed = *description.mutable_name_spaces();
-  for (auto& [name, sum] : sums) (*listed.Add() = std::move(sum)).set_name(std::string(name));
+  for (auto& [name, sum] : sums_) (*listed.Add() = std::move(sum)).set_name(name);
   std::stable_sort(listed.pointer_begin(), listed.pointer_end(),
                    [](const auto* a, const auto* b) { return a->bytes() > b->bytes(); });
   if (listed.size() > kMaxNamespaces) listed.DeleteSubrange(kMaxNamespaces, listed.size() - kMaxNamespaces);

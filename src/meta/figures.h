@@ -6,8 +6,18 @@
 
 namespace rangewell::meta {
 
-// It leaves out the namespaces that `grant` does not name.
-void AddFigures(const std::deque<NodeInfo>& nodes, const wire::PoolMap& map, const access::Grant& grant,
-                wire::Description& description);
+class Figures {
+ public:
+  // It leaves out the namespaces that `grant` does not name.
+  explicit Figures(access::Grant grant) : grant_(std::move(grant)) {}
+
+  void Add(const NodeInfo& node);
+  void MoveTo(wire::Description& description, const wire::PoolMap& map);
+
+ private:
+  access::Grant grant_;
+  std::map<std::string, wire::NamespaceFigures> sums_;
+  std::vector<wire::TierFigures> memories_, disks_;
+};
 
 }  // namespace rangewell::meta

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kListDownNodesFor = 10min;
 constexpr Duration kReleaseNodesAfter = 1min;
 constexpr Duration kForgetWithin = 1500ms;  // Then the caller asks again.
+constexpr size_t kNodesPerStep = 64;
+constexpr size_t kMaxInquiries = 16;  // Any more are answered in one step, so that they cannot pile up.
 
 }  // namespace
 
@@ -124,10 +126,51 @@ void Server::ReleaseDeparted() {
   shards_->Release(std::move(departed));
 }
 
-wire::Description Server::DescribeTo(const access::Grant& grant) {
+struct Server::Inquiry {
+  Figures figures;
+  std::function<void(wire::Description)> done;
+  google::protobuf::RepeatedPtrField<wire::Description::Node> nodes = {};
+  NodeId next = 0;
+  size_t step = kNodesPerStep;
+};
+
+void Server::DescribeTo(const access::Grant& grant, std::function<void(wire::Description)> done) {
+  shards_->RefreshCensuses([this, inquiry = std::make_shared<Inquiry>(Figures(grant), std::move(done))] {
+    if (++inquiries_ > kMaxInquiries) inquiry->step = kMaxNodes;
+    ContinueInquiry(inquiry);
+  });
+}
+
+// Monitors ask often, and in a pool of hundreds of nodes one pass over them all would be the lookups' tail.
+void Server::ContinueInquiry(const std::shared_ptr<Inquiry>& inquiry) {
+  const size_t end = std::min(roster_.nodes().size(), inquiry->next + inquiry->step);
+  for (; inquiry->next < end; ++inquiry->next) {
+    const NodeInfo& node = roster_[inquiry->next];
+    if (node.up()) inquiry->figures.Add(node);
+    if (IsListed(node)) DescribeNode(node, *inquiry->nodes.Add());
+  }
+  if (end < roster_.nodes().size())
+    return shards_->background().Run(Services::kPasses, [this, inquiry] { ContinueInquiry(inquiry); });
+  --inquiries_;
   wire::Description description = Describe();
-  AddFigures(roster_.nodes(), membership_->map(), grant, description);
-  return description;
+  description.mutable_nodes()->Swap(&inquiry->nodes);
+  inquiry->figures.MoveTo(description, membership_->map());
+  inquiry->done(std::move(description));
+}
+
+void Server::DescribeNode(const NodeInfo& node, wire::Description::Node& listed) const {
+  *listed.mutable_heartbeat() = node.heartbeat;
+  listed.set_up(node.up());
+  listed.set_reached(node.answering());
+  listed.set_restarting(loop_.Now() < node.back_by);
+  if (!node.draining()) return;
+  shards_->ForEach([&](Shard& shard) {
+    const auto& stranded = shard.census().stranded;
+    if (const auto found = stranded.find(node.id); found != stranded.end())
+      listed.set_stranded(listed.stranded() + found->second);
+    if (shard.tenure().open() && shard.tenure().checkpoints().drives().OutlastsDrainOf(node))
+      listed.set_drive_left_out(true);
+  });
 }
 
 wire::Description Server::Describe() {
@@ -138,8 +181,7 @@ wire::Description Server::Describe() {
   description.set_lookups(stats_.lookups);
   description.set_halted(membership_->WhyHalted());
   for (const std::string& node : UnprovedNodes()) description.add_unproved(node);
-  RefreshCensus([] {});
-  std::map<NodeId, uint64_t> stranded;
+  shards_->RefreshCensuses([] {});
   std::set<uint64_t> left_out;
   shards_->ForEach([&](Shard& shard) {
     bool served = membership_->confirmed() && !logs_stalled() && shard.Serves();
@@ -147,28 +189,11 @@ wire::Description Server::Describe() {
     description.set_objects(description.objects() + shard.objects());
     description.set_under_replicated(description.under_replicated() + shard.census().under_replicated);
     description.set_single_copy(description.single_copy() + shard.census().single_copies);
-    for (const auto& [node, count] : shard.census().stranded) stranded[node] += count;
     for (const uint64_t drive : shard.tenure().checkpoints().drives().LongLeftOut()) left_out.insert(drive);
   });
   description.mutable_drives_left_out()->Assign(left_out.begin(), left_out.end());
   const std::set<std::string>& awaited = membership_->closings().awaited_servers();
   description.mutable_awaited_servers()->Assign(awaited.begin(), awaited.end());
-  for (const NodeInfo& node : roster_.nodes()) {
-    if (!IsListed(node)) continue;
-    wire::Description::Node& listed = *description.add_nodes();
-    *listed.mutable_heartbeat() = node.heartbeat;
-    listed.mutable_heartbeat()->clear_hot();  // The caller may have no right to those keys.
-    if (node.draining()) {
-      listed.set_stranded(stranded[node.id]);
-      shards_->ForEach([&](Shard& shard) {
-        if (shard.tenure().open() && shard.tenure().checkpoints().drives().OutlastsDrainOf(node))
-          listed.set_drive_left_out(true);
-      });
-    }
-    listed.set_up(node.up());
-    listed.set_reached(node.answering());
-    listed.set_restarting(loop_.Now() < node.back_by);
-  }
   return description;
 }
 

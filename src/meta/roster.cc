@@ -263,6 +263,7 @@ void Roster::TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat) {
   heartbeat.set_address(node.address());
   heartbeat.set_incarnation(node.incarnation());
   node.name_spaces = std::exchange(*heartbeat.mutable_name_spaces(), {});
+  node.hot = std::exchange(*heartbeat.mutable_hot(), {});
   node.heartbeat = std::move(heartbeat);
   node.assigned = 0;
   max_memory_ = std::max(max_memory_, node.heartbeat.memory());

@@ -50,6 +50,7 @@ struct NodeInfo {
   wire::NodeHeartbeat heartbeat = {};
   // Taken out of the heartbeat, which every client may see.
   google::protobuf::RepeatedPtrField<wire::NamespaceFigures> name_spaces = {};
+  google::protobuf::RepeatedPtrField<wire::NodeHeartbeat::Hot> hot = {};
   std::string host = {};  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
   uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.

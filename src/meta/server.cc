@@ -172,9 +172,9 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       peers_.at(peer).follows_map = !message.get_map().once();
       return respond(MapMessage());
     case wire::Message::kDescribe:
-      return RefreshCensus([this, respond, grant = channel->grant()] {
+      return DescribeTo(channel->grant(), [respond](wire::Description description) {
         wire::Message answer;
-        *answer.mutable_description() = DescribeTo(grant);
+        *answer.mutable_description() = std::move(description);
         respond(std::move(answer));
       });
     case wire::Message::kSync:

@@ -42,11 +42,12 @@ class Server {
   uint64_t lease_renewals() const { return polls_->renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
   std::set<std::string> UnprovedNodes() const { return nodes_->UnprovedNodes(); }  // As in a Description.
-  // Its counts of objects are those of the latest census. It begins another, but does not wait for that.
+  // It lists no nodes. Its counts of objects are those of the latest census. It begins another, but does not
+  // wait for that.
   wire::Description Describe();
-  // The same, with the figures of the tiers, and of the namespaces that `grant` names.
-  wire::Description DescribeTo(const access::Grant& grant);
-  void RefreshCensus(io::Callback done) { shards_->RefreshCensuses(std::move(done)); }
+  // The same after that census, with the nodes, and the figures of the tiers and of the namespaces that
+  // `grant` names. That takes several turns of the loop.
+  void DescribeTo(const access::Grant& grant, std::function<void(wire::Description)> done);
 
  private:
   struct Peer {
@@ -55,11 +56,15 @@ class Server {
     bool follows_map = false;  // See wire::GetMap.
   };
 
+  struct Inquiry;
+
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   void Assemble(ledger::Ledger& ledger);
   bool IsListed(const NodeInfo& node) const;
+  void ContinueInquiry(const std::shared_ptr<Inquiry>& inquiry);
+  void DescribeNode(const NodeInfo& node, wire::Description::Node& listed) const;
   void ReleaseDeparted();
   void FollowMap();
   wire::Message MapMessage() const;
@@ -90,6 +95,7 @@ class Server {
   wire::FairQueue clients_{loop_};
   std::map<uint64_t, Peer> peers_;
   uint64_t last_peer_ = 0;
+  size_t inquiries_ = 0;
   std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
   uint64_t announced_generation_ = 0;
   std::vector<uint64_t> announced_members_;

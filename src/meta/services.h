@@ -43,7 +43,9 @@ struct Services {
   BegunPuts begun_puts{};
   ScanTurns tombstone_scans{};
   RepairQueue repairs{loop};
-  wire::FairQueue reconciler_turns{loop};
+  // All the work that can pile up shares this, so that a lookup waits for one slice of each kind.
+  enum Work : uint8_t { kPasses, kNodeStreams };
+  wire::FairQueue background{loop, /*slice=*/250us};
 };
 
 // Answers one call. It may be kept, and does nothing if the caller has gone.

@@ -8,7 +8,7 @@ namespace {
 // Until then a put that is being prepared may count as one that has yet to happen. After it, the writer
 // may have given up, and the object will be there all the same.
 constexpr Duration kPutOverdueAfter = 50ms;
-constexpr size_t kEntriesPerCensusStep = 256;
+constexpr size_t kEntriesPerCensusStep = 64;
 
 void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason) {
   placement.set_answer(answer);

@@ -62,6 +62,7 @@ class ShardSet {
   void Forget(const std::string& address, const io::Callback& counted);
   bool mirrors_caught_up() const { return services_.standby.caught_up(); }
   Standby& standby() { return services_.standby; }
+  wire::FairQueue& background() { return services_.background; }
   Feed& feed() { return services_.feed; }
   bool copies_wait() const { return !services_.repairs.empty(); }
   bool logs_stalled() const { return membership_.confirmed() && services_.writer.stalled(); }

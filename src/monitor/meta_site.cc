@@ -45,8 +45,7 @@ void AddNodes(const wire::Description& description, Metrics& metrics) {
   metrics.Gauge("stranded_replicas", "Replicas on draining nodes that no other node can take.", stranded);
 }
 
-Response Scrape(meta::Server& server, const access::Grant& visitor) {
-  const wire::Description description = server.Describe();
+Response Scrape(meta::Server& server, const wire::Description& description, const access::Grant& visitor) {
   const meta::Membership& membership = server.membership();
   const meta::Stats& stats = server.stats();
   const Ownership shards = OwnershipOf(membership);
@@ -137,22 +136,27 @@ Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr crede
   auto on_loop = [&loop](const auto& look) {
     return [&loop, look](const Request& request) { return OnLoop(loop, [=] { return look(request); }); };
   };
-  auto after_census = [&loop, &server](const auto& look) {
-    return [&loop, &server, look](const Request& request) {
+  auto described = [&loop, &server, credentials](const auto& look) {
+    return [&loop, &server, credentials, look](const Request& request) {
+      const auto description = std::make_shared<wire::Description>();
+      const access::Grant visitor = GrantOf(request, credentials);
+      const auto describe = [&server, description, visitor](const io::Callback& ready) {
+        server.DescribeTo(visitor, [description, ready](wire::Description whole) {
+          *description = std::move(whole);
+          ready();
+        });
+      };
       return OnLoop(
-          loop, [=] { return look(request); }, std::bind_front(&meta::Server::RefreshCensus, &server));
+          loop, [=] { return look(*description, visitor); }, describe);
     };
   };
-  auto report = [&server, credentials](const Request& request) {
-    return StatusReport(server, GrantOf(request, credentials),
-                        access::KeysOf(credentials)->secrets.has_value());
-  };
-  auto scrape = [&server, credentials = std::move(credentials)](const Request& request) {
-    return Scrape(server, GrantOf(request, credentials));
+  auto report = [&server, credentials = std::move(credentials)](const wire::Description& description,
+                                                                const access::Grant& visitor) {
+    return StatusReport(server, description, visitor, access::KeysOf(credentials)->secrets.has_value());
   };
   return {{"/", [](const Request&) { return StatusPage(); }},
-          {"/status.json", after_census(report)},
-          {"/metrics", after_census(scrape)},
+          {"/status.json", described(report)},
+          {"/metrics", described(std::bind_front(Scrape, std::ref(server)))},
           {"/metrics/messages", ScrapeMessages},
           {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
           {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};

@@ -47,7 +47,7 @@ json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& vi
   std::map<Version, Heat> by_version;
   for (const meta::NodeInfo& node : nodes) {
     if (!node.up()) continue;
-    for (const wire::NodeHeartbeat::Hot& object : node.heartbeat.hot()) {
+    for (const wire::NodeHeartbeat::Hot& object : node.hot) {
       if (!visitor.Allows(access::Right::kRead, object.key())) continue;
       Heat& heat = by_version[wire::VersionOf(object.version())];
       heat = {&object, heat.reads + object.reads(), heat.nodes + 1};
@@ -75,8 +75,8 @@ Response StatusPage() {
   return {.content_type = "text/html; charset=utf-8", .body = std::string(kPage)};
 }
 
-Response StatusReport(meta::Server& server, const access::Grant& visitor, bool has_tokens) {
-  const wire::Description description = server.DescribeTo(visitor);
+Response StatusReport(meta::Server& server, const wire::Description& description,
+                      const access::Grant& visitor, bool has_tokens) {
   PoolStatus figures;
   wire::TakeFigures(description, figures);
   const wire::PoolMap& map = description.map();

@@ -11,6 +11,7 @@ Response StatusPage();
 
 // On the server's loop. It shows only the namespaces that `visitor` may watch, and the objects that it may
 // read. In a pool without tokens, it shows no object, since a visitor proves nothing.
-Response StatusReport(meta::Server& server, const access::Grant& visitor, bool has_tokens);
+Response StatusReport(meta::Server& server, const wire::Description& description,
+                      const access::Grant& visitor, bool has_tokens);
 
 }  // namespace rangewell::monitor

@@ -1,5 +1,7 @@
 #include "wire/fair_queue.h"
 
+#include <utility>
+
 namespace rangewell::wire {
 namespace {
 
@@ -14,29 +16,32 @@ void FairQueue::Run(uint64_t id, io::Callback work) {
 
 bool FairQueue::RunNow(uint64_t id, const io::Callback& work) {
   Tenant& tenant = tenants_[id];
-  if (tenant.used >= kSlice || !tenant.waiting.empty()) return false;
+  round_wanted_ |= working_;
+  if (working_ || tenant.used >= slice_ || !tenant.waiting.empty()) return false;
   RunTimed(tenant, work);
   return true;
 }
 
 void FairQueue::RunTimed(Tenant& tenant, const io::Callback& work) {
   const Time began = loop_.Now();
+  working_ = true;
   work();
+  working_ = false;
   const Time now = loop_.Now();
   tenant.used += now - began;
   others_began_ += now - began;
-  if (tenant.used < kSlice || next_round_->pending()) return;
+  round_wanted_ |= tenant.used >= slice_;
+  if (!std::exchange(round_wanted_, false) || next_round_->pending()) return;
   others_began_ = now;
   next_round_->Set(now, [this] { StartRound(); });
 }
 
 void FairQueue::StartRound() {
   std::erase_if(tenants_, [](const auto& entry) { return entry.second.waiting.empty(); });
-  // In a takeover, nodes' messages fill each turn of a meta server's loop. One slice a turn would starve
-  // lookups.
+  // One slice a turn would starve them while other work fills each turn of the loop.
   const Duration extra = std::min<Duration>(loop_.Now() - others_began_, kMaxExtra);
   for (auto& [id, tenant] : tenants_) {
-    for (tenant.used = -extra / std::ssize(tenants_); tenant.used < kSlice && !tenant.waiting.empty();) {
+    for (tenant.used = -extra / std::ssize(tenants_); tenant.used < slice_ && !tenant.waiting.empty();) {
       const io::Callback work = std::move(tenant.waiting.front());
       tenant.waiting.pop_front();
       RunTimed(tenant, work);

@@ -18,10 +18,14 @@ class FairQueue {
   // tenants, on top of that, as long as everything else has just taken.
   static constexpr Duration kSlice = 1ms;
 
-  explicit FairQueue(io::Loop& loop) : loop_(loop), next_round_(loop.NewTimer()) {}
+  explicit FairQueue(io::Loop& loop, Duration slice = kSlice)
+      : loop_(loop), slice_(slice), next_round_(loop.NewTimer()) {}
+
+  Duration slice() const { return slice_; }
 
   // Runs `work` inside this call if the tenant has time left, and otherwise in a later round, in order. A
-  // tenant that is alone is therefore never held back while the loop has nothing else to do.
+  // tenant that is alone is therefore never held back while the loop has nothing else to do. What a step of
+  // the work passes here, such as its next step, always waits.
   void Run(uint64_t tenant, io::Callback work);
   // The first half of that. False if the work would have to wait, and has not been taken.
   bool RunNow(uint64_t tenant, const io::Callback& work);
@@ -36,6 +40,9 @@ class FairQueue {
   void StartRound();
 
   io::Loop& loop_;
+  const Duration slice_;
+  bool working_ = false;
+  bool round_wanted_ = false;
   std::map<uint64_t, Tenant> tenants_;  // Those that have worked since the last round began.
   std::unique_ptr<io::Timer> next_round_;
   // When the next round was asked for, put off by all that tenants have run since.

@@ -75,7 +75,7 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
 void Clears::StepSoon(Job& job, Duration delay) {
   if (std::exchange(job.step_due, true)) return;
   job.step_timer->Set(services_.loop.Now() + delay, [this, &job] {
-    services_.reconciler_turns.Run(0, lifetime_.Guard([this, &job] { Step(job); }));
+    services_.background.Run(Services::kPasses, lifetime_.Guard([this, &job] { Step(job); }));
   });
 }
 

@@ -42,8 +42,9 @@ void Reconciler::Review(Entry& entry, Time when) {
 // If a hundred shards each took a step in every turn of the loop, lookups would wait for them all, and the
 // nodes' responses would pile up in front of their heartbeats.
 io::Callback Reconciler::InTurn(void (Reconciler::*step)()) {
-  return
-      [this, step] { services_.reconciler_turns.Run(0, lifetime_.Guard([this, step] { (this->*step)(); })); };
+  return [this, step] {
+    services_.background.Run(Services::kPasses, lifetime_.Guard([this, step] { (this->*step)(); }));
+  };
 }
 
 void Reconciler::ReviewDue() {

@@ -28,6 +28,20 @@ TEST(FairQueue, ATenantWithMuchWorkDelaysAnotherByOneSlice) {
   EXPECT_EQ(order.back(), 'b');
 }
 
+TEST(FairQueue, AStepThatQueuesTheNextOneStillYieldsAfterASlice) {
+  ManualLoop loop;
+  FairQueue queue(loop, /*slice=*/200us);
+  int steps = 0;
+  const std::function<void()> step = [&] {
+    loop.now += 100us;
+    if (++steps < 50) queue.Run(0, step);
+  };
+  queue.Run(0, step);
+  EXPECT_LE(steps, 2);
+  loop.RunFor(1s);
+  EXPECT_EQ(steps, 50);
+}
+
 TEST(FairQueue, TenantsGetAsMuchOfABusyLoopAsItsOtherWorkDoes) {
   for (const auto& [others, slices] : {std::pair(10ms, 6), std::pair(5000ms, 11)}) {
     ManualLoop loop;

@@ -172,7 +172,10 @@ TEST_P(NewRuns, ACrashLoopFillsNoRosterAndNoLog) {
   }
   EXPECT_LT(LargestRoster(), 800);
   EXPECT_LT(largest_ledger, 4 * kMiB);
-  EXPECT_LE(Owner("k").meta->Describe().nodes_size(), 4);
+  std::optional<int> listed;
+  Owner("k").meta->DescribeTo({}, [&](const wire::Description& whole) { listed = whole.nodes_size(); });
+  ASSERT_TRUE(sim->RunUntil([&] { return listed.has_value(); }, 1s));
+  EXPECT_LE(listed, 4);
   sim->Resume(away);
   sim->RunFor(3s);
   EXPECT_CODE(Read("k"), kOk);
