@@ -136,7 +136,7 @@ BUGS = [
     Bug(
         "a new owner that takes a silent node to hold nothing",
         "src/meta/index/catalog.cc",
-        "attached(node.id) || index().Knows(node.id)",
+        "index().Knows(node) || attached(node)",
         "true",
     ),
     Bug(

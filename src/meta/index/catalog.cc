@@ -259,11 +259,14 @@ const Catalog::Findings& Catalog::Survey() const {
                        .passed_by = true,
                        .above_floor = leased || places.NamelessAreAboveFloor()};
   }
-  for (const NodeInfo& node : roster.nodes()) {
-    // A new owner may never have known what is on that drive.
-    survey_.unknown.awaited |= now < taken_over() + kLeaseWait && AwaitsDrive(node, now);
-    if (attached(node.id) || index().Knows(node.id)) continue;
-    if (std::max(places.PlaceOf(node.id), nameless) != Places::kStranger) Count(node.id, survey_.unknown);
+  // A new owner may never have known what is on that drive.
+  survey_.unknown.awaited |=
+      now < taken_over() + kLeaseWait &&
+      std::ranges::any_of(roster.nodes(), [&](const NodeInfo& node) { return AwaitsDrive(node, now); });
+  // Half of a quiet shard's lookups come here, so it touches no node's record while all are known.
+  for (NodeId node = 0, count = roster.nodes().size(); node < count; ++node) {
+    if (index().Knows(node) || attached(node)) continue;
+    if (std::max(places.PlaceOf(node), nameless) != Places::kStranger) Count(node, survey_.unknown);
   }
   return survey_;
 }
