@@ -70,6 +70,7 @@ void NodeStreams::TakeHeartbeat(uint64_t peer, wire::Channel& channel, const std
                                 wire::NodeHeartbeat& heartbeat) {
   Stream& stream = streams_[peer];
   const bool is_first = std::exchange(stream.channel, &channel) == nullptr;
+  if (is_first) channel.TakeTurnsIn(parts_.shards.background(), Services::kNodeStreams);
   if (heartbeat.goodbye() || heartbeat.restarting()) return TakeFarewell(peer, heartbeat);
   const bool stranger = !NoteSender(stream, heartbeat, is_first) || !Takes(heartbeat);
   if (!streams_.contains(peer)) return;

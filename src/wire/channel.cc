@@ -45,7 +45,8 @@ void Channel::Send(const Message& message) {
   const size_t queued = writer_.queued();
   writer_.Add(message);
   CountMessage(Direction::kSent, message.body_case(), writer_.queued() - queued);
-  if (!std::exchange(flushing_, true)) flush_timer_->Set(loop_.Now(), [this] { Flush(); });
+  if (!std::exchange(flushing_, true))
+    flush_timer_->Set(loop_.Now(), [this] { InTurn(turns_, turns_as_, &Channel::Flush); });
 }
 
 void Channel::Flush() {
@@ -64,18 +65,24 @@ void Channel::Flush() {
   }
 }
 
+void Channel::InTurn(FairQueue* queue, uint64_t tenant, void (Channel::*step)()) {
+  const auto work = [this, step] { (this->*step)(); };
+  if (queue == nullptr) return work();
+  if (!queue->RunNow(tenant, std::cref(work))) queue->Run(tenant, lifetime_.Guard(work));
+}
+
 void Channel::Receive() {
   if (closed_) return;
-  if (!from_client()) return ReceiveNow();
-  const auto receive = [this] { ReceiveNow(); };
-  if (!clients_->RunNow(peer_->tenant, receive)) clients_->Run(peer_->tenant, lifetime_.Guard(receive));
+  from_client() ? InTurn(clients_, peer_->tenant, &Channel::ReceiveNow)
+                : InTurn(turns_, turns_as_, &Channel::ReceiveNow);
 }
 
 void Channel::ReceiveNow() {
   auto alive = lifetime_.Watch();
   const auto on_request = on_request_;  // It may destroy the channel.
   Request request;
-  const Time turn_ends = from_client() ? loop_.Now() + FairQueue::kSlice : kNever;
+  const Time turn_ends =
+      peer_ != nullptr ? loop_.Now() + (turns_ != nullptr ? turns_ : clients_)->slice() : kNever;
   for (int handled = 0; handled < kMessagesPerTurn && last_heard_ < turn_ends; ++handled) {
     paused_ = from_client() && writer_.queued() > kLargeFrameBytes;
     if (paused_) return;
@@ -93,7 +100,10 @@ void Channel::ReceiveNow() {
       if (alive.expired()) return;
     }
     if (progress == Progress::kWait || !reader_.has_buffered()) {
-      return stream_->WhenReadable([this] { Receive(); });
+      stream_->WhenReadable([this] { Receive(); });
+      if (peer_ == nullptr || turns_ != nullptr || !flush_timer_->pending()) return;
+      flush_timer_->Cancel();
+      return Flush();
     }
   }
   loop_.Post(lifetime_.Guard([this] { Receive(); }));

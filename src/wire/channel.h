@@ -27,7 +27,11 @@ class Channel {
   Channel(io::Loop& loop, Acceptor::Entrant entrant, FairQueue& clients, OnRequest on_request,
           OnClosed on_closed);
 
-  // Messages sent in one turn of the loop leave together.
+  // From now on both its reading and its writing wait their turn in `queue`, which outlives the channel.
+  void TakeTurnsIn(FairQueue& queue, uint64_t tenant) { turns_ = &queue, turns_as_ = tenant; }
+
+  // Messages sent in one turn of the loop leave together. But unless it takes turns, the end that accepted
+  // sends its answers as soon as it has read the requests that had arrived.
   void Send(const Message& message);
 
   // At the end that accepted: charges the peer for the large part of an answer that is about to be sent,
@@ -48,6 +52,7 @@ class Channel {
 
  private:
   bool from_client() const { return peer_ != nullptr && peer_->buffers != nullptr; }
+  void InTurn(FairQueue* queue, uint64_t tenant, void (Channel::*step)());
   void Receive();
   void ReceiveNow();
   void Flush();
@@ -58,6 +63,8 @@ class Channel {
   std::unique_ptr<io::Stream> stream_;
   const Principal* peer_ = nullptr;  // Part of `stream_`. Null at the end that dialed.
   FairQueue* clients_ = nullptr;
+  FairQueue* turns_ = nullptr;
+  uint64_t turns_as_ = 0;
   const std::shared_ptr<OnRequest> on_request_;
   OnClosed on_closed_;
   FrameReader reader_;
