@@ -19,6 +19,7 @@ struct Config {
   std::optional<bool> shedding = {};          // Whether those replicas, but for one, are made spares.
   std::optional<Duration> outage_limit = {};  // For how long polls may renew leases. 0 turns them off.
   size_t max_connections = SIZE_MAX;          // If the process has too few descriptors for the usual limit.
+  size_t open_entries = 32768;                // The rest are packed: see Index.
   access::CredentialsPtr credentials = nullptr;
   std::function<bool()> certificate_expired = [] { return false; };
 };

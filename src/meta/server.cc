@@ -52,7 +52,7 @@ void Server::Assemble(ledger::Ledger& ledger) {
   keeper_.emplace(loop_, ledger, *membership_, roster_,
                   [this](NodeId node) { return shards_->HasSynced(node); });
   quotas_.emplace(loop_, config_.credentials, *membership_, roster_);
-  shards_.emplace(loop_, config_.credentials, ledger, *membership_, roster_, *grants_, stats_,
+  shards_.emplace(loop_, config_, ledger, *membership_, roster_, *grants_, stats_,
                   [this](NodeId node) { nodes_->NewsSoon(node); });
   nodes_.emplace(
       loop_, config_,

@@ -28,11 +28,12 @@ struct Services {
   Stats& stats;
   std::function<void(NodeId)> heartbeat_soon;  // The shards have news for that node.
   Feed feed;
+  std::shared_ptr<OpenEntries> open_entries;
 
   LogWriter writer{loop, ledger, membership};
   NodeLists lists{loop, roster, writer};
   LogReader reader{loop, ledger, membership, lists};
-  Standby standby{loop, credentials, membership, roster};
+  Standby standby{loop, credentials, membership, roster, open_entries};
   uint32_t default_replicas = 0;  // These two follow the map.
   bool shedding = false;
   uint32_t last_attachment = 0;

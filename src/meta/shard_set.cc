@@ -38,13 +38,12 @@ constexpr size_t kNodesMarked = 32;
 
 }  // namespace
 
-ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
-                   Membership& membership, Roster& roster, Grants& grants, Stats& stats,
-                   std::function<void(NodeId)> heartbeat_soon)
+ShardSet::ShardSet(io::Loop& loop, const Config& config, ledger::Ledger& ledger, Membership& membership,
+                   Roster& roster, Grants& grants, Stats& stats, std::function<void(NodeId)> heartbeat_soon)
     : loop_(loop),
       membership_(membership),
       services_{loop,
-                std::move(credentials),
+                config.credentials,
                 ledger,
                 membership,
                 roster,
@@ -54,7 +53,8 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                 Feed(loop, roster,
                      [this](uint32_t index) {
                        if (Shard* shard = Find(index)) shard->tenure().AdvanceSoon();
-                     })},
+                     }),
+                std::make_shared<OpenEntries>(loop, config.open_entries)},
       start_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()) {}
 

@@ -12,7 +12,7 @@ namespace rangewell::meta {
 
 class ShardSet {
  public:
-  ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger, Membership& membership,
+  ShardSet(io::Loop& loop, const Config& config, ledger::Ledger& ledger, Membership& membership,
            Roster& roster, Grants& grants, Stats& stats, std::function<void(NodeId)> heartbeat_soon);
 
   void FollowMap();

@@ -73,8 +73,8 @@ class Digest {
   std::array<char, 16> bytes_{};
 };
 
-// A pool has two for each object, so every byte here counts.
-struct Entry {
+// The part of an entry that is plain bytes. At rest, a member costs memory only while it lacks its default.
+struct EntryState {
   enum Phase : uint8_t {
     kPreparing,
     kCommitting,
@@ -82,7 +82,6 @@ struct Entry {
     kRetiring,
   };
 
-  std::string key;
   Version version;
   // A writer chooses the version, and can choose one again. This is never the same for two entries of a
   // shard.
@@ -91,15 +90,7 @@ struct Entry {
   Origin origin;
   uint64_t size = 0;
   Digest digest;
-  std::string manifest;  // Its bytes. Empty after a takeover, until a holder has been asked for it.
-  std::unique_ptr<Budget::Reservation> manifest_charge;
-  absl::InlinedVector<Copy, 2> copies;
-  ReplicaSet replica_set;
   Time review_at = kNever;
-  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
-                                    boost::intrusive::optimize_size<true>>
-      in_agenda;
-  std::unique_ptr<RepairQueue::Ticket> repair_ticket;
   Time last_used = kLongAgo;    // It orders repairs. Until the entry is live, it is when the commit came.
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;
@@ -113,6 +104,20 @@ struct Entry {
   bool described = false;      // Its origin, size and replica set are known, from its put or from a holder.
   bool holders_out_of_date = false;  // One of them may have another replica set.
   uint8_t evictions = 0;             // Those that members have reported to this server.
+};
+
+// Its address is good only until the loop's callback ends, unless it is not live, is in the agenda or has a
+// ticket: see Index.
+struct Entry : EntryState {
+  std::string key;
+  std::string manifest;  // Its bytes. Empty after a takeover, until a holder has been asked for it.
+  std::unique_ptr<Budget::Reservation> manifest_charge;
+  absl::InlinedVector<Copy, 2> copies;
+  ReplicaSet replica_set;
+  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                                    boost::intrusive::optimize_size<true>>
+      in_agenda;
+  std::unique_ptr<RepairQueue::Ticket> repair_ticket;
 
   // The replicas that were written, less those that were evicted, which are not made good.
   size_t wanted() const { return replica_set.size(); }

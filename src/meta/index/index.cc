@@ -5,35 +5,90 @@
 
 namespace rangewell::meta {
 
-Entry* Index::Find(std::string_view key) const {
-  const auto found = entries_.find(Wanted(key));
-  return found != entries_.end() ? found->entry.get() : nullptr;
+namespace {
+
+constexpr Duration kPackEvery = 1ms;
+
+}  // namespace
+
+void OpenEntries::NoteUse(OpenEntry& entry) {
+  Forget(entry);
+  by_use_.push_back(entry);
+  if (by_use_.size() <= most_ || timer_->pending()) return;
+  timer_->Set(loop_.Now() + kPackEvery, [this] {
+    while (by_use_.size() > most_) {
+      const OpenEntry& oldest = by_use_.front();
+      by_use_.pop_front();
+      oldest.index->Pack(oldest);
+    }
+  });
 }
+
+void OpenEntries::Forget(OpenEntry& entry) {
+  if (entry.is_linked()) by_use_.erase(by_use_.iterator_to(entry));
+}
+
+Entry* Index::Open(Entries::const_iterator slot) const {
+  if (slot == entries_.end()) return nullptr;
+  if (slot->is_packed()) {
+    auto entry = std::make_unique<OpenEntry>();
+    entry->index = this;
+    slot->packed()->UnpackInto(*entry);
+    Free(*slot);
+    slot->entry = reinterpret_cast<char*>(entry.release());
+  }
+  if (open_) open_->NoteUse(*slot->open());
+  return slot->open();
+}
+
+void Index::Pack(const Entry& entry) const {
+  PackedEntry::Ptr packed = PackedEntry::Of(entry);
+  if (!packed) return;
+  const Slot& slot = *entries_.find(Wanted(entry.key));
+  Free(slot);
+  slot.entry = reinterpret_cast<char*>(packed.release()) + 1;
+}
+
+void Index::Free(const Slot& slot) const {
+  if (slot.is_packed()) return PackedEntry::Free()(slot.packed());
+  if (open_) open_->Forget(*slot.open());
+  delete slot.open();
+}
+
+Entry* Index::Find(std::string_view key) const { return Open(entries_.find(Wanted(key))); }
 
 Index::Entries::const_iterator Index::After(const std::optional<std::string>& key) const {
   return key ? entries_.upper_bound(Wanted(*key)) : entries_.begin();
 }
 
-Entry* Index::Next(const std::optional<std::string>& key) const {
-  const auto found = After(key);
-  return found != entries_.end() ? found->entry.get() : nullptr;
-}
+Entry* Index::Next(const std::optional<std::string>& key) const { return Open(After(key)); }
 
 Entry* Index::Seek(uint64_t hash, std::string_view key) const {
-  const auto found = entries_.lower_bound(Wanted(hash, key));
-  return found != entries_.end() ? found->entry.get() : nullptr;
+  return Open(entries_.lower_bound(Wanted(hash, key)));
 }
 
 Entry& Index::Add(const std::string& key) {
-  auto entry = std::make_unique<Entry>();
+  auto entry = std::make_unique<OpenEntry>();
+  entry->index = this;
   entry->key = key;
   entry->serial = ++last_serial_;
-  const auto [place, added] = entries_.insert(Slot{StableHash(key), std::move(entry)});
+  const auto [slot, added] = entries_.insert(Slot{StableHash(key), reinterpret_cast<char*>(entry.release())});
   RW_CHECK(added);
-  return *place->entry;
+  return *Open(slot);
 }
 
-void Index::Erase(Entry& entry) { entries_.erase(entries_.find(Wanted(entry.key))); }
+void Index::Erase(Entry& entry) {
+  const auto found = entries_.find(Wanted(entry.key));
+  const Slot slot = *found;
+  entries_.erase(found);
+  Free(slot);
+}
+
+void Index::EraseSome(size_t most) {
+  auto end = entries_.begin();
+  for (; end != entries_.end() && most > 0; ++end, --most) Free(*end);
+  entries_.erase(entries_.begin(), end);
+}
 
 void Index::SetKnown(NodeId node, bool known) {
   if (node >= known_.size()) known_.resize(node + 1);

@@ -1,41 +1,70 @@
 // Which nodes may hold each key of one shard. Its owner keeps it, and its standby mirrors it.
+//
+// Only the entries that were used lately are open. The rest are packed, and are opened again when they are
+// found.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <boost/intrusive/list.hpp>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/ids.h"
-#include "meta/index/entry.h"
+#include "meta/index/packed_entry.h"
 
 namespace rangewell::meta {
 
+class Index;
+
+struct OpenEntry : Entry, boost::intrusive::list_base_hook<> {
+  const Index* index = nullptr;
+};
+
+// Of all a server's indexes. It packs those beyond the `most` latest, in a callback of its own.
+class OpenEntries {
+ public:
+  OpenEntries(io::Loop& loop, size_t most) : loop_(loop), most_(most), timer_(loop.NewTimer()) {}
+
+  void NoteUse(OpenEntry& entry);
+  void Forget(OpenEntry& entry);
+
+ private:
+  io::Loop& loop_;
+  const size_t most_;
+  boost::intrusive::list<OpenEntry> by_use_;  // One that could not be packed is left out until its next use.
+  std::unique_ptr<io::Timer> timer_;
+};
+
 class Index {
  public:
+  // Without `open`, no entry is ever packed.
+  explicit Index(std::shared_ptr<OpenEntries> open = nullptr) : open_(std::move(open)) {}
+  Index(const Index&) = delete;
+  Index& operator=(const Index&) = delete;
+  ~Index() { EraseSome(size()); }
+
   size_t size() const { return entries_.size(); }
   Entry* Find(std::string_view key) const;
-  // The entry that follows `key` in the order of ForEach, or the first if there is no key. Null at the end.
+  // The entry that follows `key` in the order of ForSome, or the first if there is no key. Null at the end.
   Entry* Next(const std::optional<std::string>& key) const;
   // The first entry whose hash and key, compared in that order, are not less than these.
   Entry* Seek(uint64_t hash, std::string_view key) const;
   Entry& Add(const std::string& key);
   void Erase(Entry& entry);
-
-  // `visit` neither adds nor erases.
-  template <typename F>
-  void ForEach(F visit) const {
-    for (const Slot& slot : entries_) visit(*slot.entry);
-  }
+  void EraseSome(size_t most);
 
   // Visits up to `most` entries, beginning with Next(key). Gives the last one's key, unless it reached the
-  // end.
+  // end. `visit` neither finds, adds nor erases, and may be given a passing copy.
   template <typename F>
   std::optional<std::string> ForSome(const std::optional<std::string>& key, size_t most, F visit) const {
+    Entry unpacked;
     for (auto next = After(key); next != entries_.end(); ++next) {
-      visit(*next->entry);
-      if (--most == 0) return next->entry->key;
+      if (next->open() == nullptr) next->packed()->UnpackInto(unpacked);
+      visit(std::as_const(next->open() != nullptr ? *next->open() : unpacked));
+      if (--most == 0) return std::string(next->key());
     }
     return std::nullopt;
   }
@@ -53,9 +82,17 @@ class Index {
   bool own = false;  // This server has been its owner. A mirror is whole only while a view names the server.
 
  private:
+  friend class OpenEntries;
+
+  // The index owns what it points to.
   struct Slot {
     uint64_t hash = 0;
-    std::unique_ptr<Entry> entry;
+    mutable char* entry = nullptr;  // Its lowest bit is set if it is packed.
+
+    bool is_packed() const { return (reinterpret_cast<uintptr_t>(entry) & 1) != 0; }
+    OpenEntry* open() const { return is_packed() ? nullptr : reinterpret_cast<OpenEntry*>(entry); }
+    PackedEntry* packed() const { return reinterpret_cast<PackedEntry*>(entry - 1); }
+    std::string_view key() const { return is_packed() ? packed()->key() : open()->key; }
   };
   struct Wanted {
     explicit Wanted(std::string_view of) : hash(StableHash(of)), key(of) {}
@@ -68,7 +105,7 @@ class Index {
   struct Order {
     using is_transparent = void;
 
-    static std::string_view KeyOf(const Slot& slot) { return slot.entry->key; }
+    static std::string_view KeyOf(const Slot& slot) { return slot.key(); }
     static std::string_view KeyOf(const Wanted& wanted) { return wanted.key; }
     template <typename A, typename B>
     bool operator()(const A& a, const B& b) const {
@@ -78,7 +115,11 @@ class Index {
   using Entries = absl::btree_set<Slot, Order>;
 
   Entries::const_iterator After(const std::optional<std::string>& key) const;
+  Entry* Open(Entries::const_iterator slot) const;
+  void Pack(const Entry& entry) const;
+  void Free(const Slot& slot) const;
 
+  const std::shared_ptr<OpenEntries> open_;
   Entries entries_;
   uint64_t last_serial_ = 0;
   std::vector<bool> known_;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kSyncTimeout = 2s;
 constexpr Duration kRetryAfter = 100ms;
+constexpr size_t kFreedPerTurn = 2048;
 constexpr size_t kMaxReported = size_t{1} << 20;  // In all the pool's shards.
 
 }  // namespace
@@ -75,7 +76,7 @@ void Standby::Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next
   index = std::move(next);
 }
 
-// Freeing a large index takes a while, so only one goes in each turn of the loop.
+// Freeing a large index takes a while, so only a part of one goes in each turn of the loop.
 void Standby::Tidy() {
   for (uint32_t shard = 0; discarded_.empty() && shard < mirrors_.size(); ++shard) {
     if (!IsOutOfDate(shard)) continue;
@@ -83,7 +84,10 @@ void Standby::Tidy() {
     Replace(mirrors_[shard].reported, nullptr);
   }
   tidy_timer_->Set(loop_.Now() + (discarded_.empty() ? kLease : 0s), [this] { Tidy(); });
-  if (!discarded_.empty()) discarded_.pop_front();
+  if (discarded_.empty()) return;
+  const bool unused = discarded_.front().use_count() == 1;
+  if (unused) discarded_.front()->EraseSome(kFreedPerTurn);
+  if (!unused || discarded_.front()->size() == 0) discarded_.pop_front();
 }
 
 void Standby::MarkKnown(std::vector<bool>& nodes) const {
@@ -145,7 +149,7 @@ bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
   for (uint32_t shard : changes.restarted()) {
     if (shard >= mirrors_.size() || mirrors_[shard].owner != owner) continue;
     mirrors_[shard].following = true;
-    Replace(mirrors_[shard].incoming, std::make_shared<Index>());
+    Replace(mirrors_[shard].incoming, std::make_shared<Index>(open_entries_));
   }
   const auto followed = [&](uint32_t shard) {
     return shard < mirrors_.size() && mirrors_[shard].owner == owner && mirrors_[shard].following;
@@ -245,7 +249,7 @@ void Standby::TakeReport(NodeId holder, const wire::Inventory::Item& item) {
     return entry != nullptr && entry->version == version;
   };
   if (mirror.owner == 0 || has_it(mirror.incoming) || has_it(mirror.index)) return;
-  if (!mirror.reported) mirror.reported = std::make_shared<Index>();
+  if (!mirror.reported) mirror.reported = std::make_shared<Index>(open_entries_);
   Entry* entry = mirror.reported->Find(item.key());
   if (entry == nullptr && mirror.reported->size() >= kMaxReported / mirrors_.size()) return;
   NoteHolder(entry != nullptr ? *entry : mirror.reported->Add(item.key()), holder, item);

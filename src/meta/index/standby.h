@@ -16,11 +16,13 @@ namespace rangewell::meta {
 
 class Standby {
  public:
-  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership, Roster& roster)
+  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership, Roster& roster,
+          std::shared_ptr<OpenEntries> open_entries)
       : loop_(loop),
         credentials_(std::move(credentials)),
         membership_(membership),
         roster_(roster),
+        open_entries_(std::move(open_entries)),
         tidy_timer_(loop.NewTimer()) {}
 
   void FollowMap();
@@ -76,6 +78,7 @@ class Standby {
   access::CredentialsPtr credentials_;
   Membership& membership_;
   Roster& roster_;
+  const std::shared_ptr<OpenEntries> open_entries_;
   Canvass canvass_{loop_, roster_};
   std::optional<uint64_t> generation_;  // Its id.
   uint64_t member_ = 0;

@@ -252,7 +252,7 @@ void Tenure::TakeOver() {
 
   const std::shared_ptr<Index>& earlier = services_.standby.IndexOf(shard());
   const bool warm = IsWholeFor(earlier.get(), log);
-  index_ = warm ? earlier : std::make_shared<Index>();
+  index_ = warm ? earlier : std::make_shared<Index>(services_.open_entries);
   index_->terms = {warm ? log.position().term() : 0, term()};
   index_->own = true;
   services_.feed.Offer(shard(), index_, term());
