@@ -105,7 +105,9 @@ TEST_P(Clones, AHungNodeThatIsRestartedDoesNotWait) {
   sim->RunFor(4s);
   Restart(original());
   sim->RunFor(2s);
-  const wire::Description description = sim->metas()[0].meta->Describe();
+  wire::Description description;
+  sim->metas()[0].meta->DescribeTo({}, [&](wire::Description whole) { description = std::move(whole); });
+  ASSERT_TRUE(sim->RunUntil([&] { return description.has_map(); }, 10ms));
   EXPECT_EQ(std::ranges::count_if(description.nodes(), [](const auto& node) { return node.up(); }), 4);
 }
 

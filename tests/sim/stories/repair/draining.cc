@@ -152,7 +152,9 @@ TEST_P(Story, ADrainDoesNotEndOnAReportFromBeforeARestart) {
   sim->Kill(node);
   sim->Start(node);
   sim->RunFor(100ms);
-  for (int i = 0; i < 100 && node.node->stats().replicas == 0; ++i) Put(std::to_string(i));
+  const Instant give_up = sim->scheduler().now() + 1500ms;  // The first server still has the old report.
+  for (int i = 0; sim->scheduler().now() < give_up && node.node->stats().replicas == 0; ++i)
+    Put(std::to_string(i));
   ASSERT_GT(node.node->stats().replicas, 0);
   Cut(Client(1), sim->metas()[1]);
   bool ended = false;
