@@ -15,7 +15,7 @@ export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 .PHONY: all demo bench bench-engines bench-lmcache figures test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: test-releases openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
-.PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator test-tsan-seeds test-tsan-stories tidy-new
+.PHONY: test-asan-real test-asan-simulator test-tsan-real test-simulator tidy-new
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -57,8 +57,11 @@ figures: ## Write the tables and plots of docs/performance.md and docs/scaling.m
 	$(VENV_PYTHON) -B bench/figures/tables.py
 	$(VENV_PYTHON) -B bench/figures/plots.py
 
-test: test-deps compile ## Run the C++ tests, then those on pools of real processes, with shared memory and without
-	ctest --preset release -j $(TEST_JOBS)
+test-simulator: compile
+	ctest --preset release -j $(JOBS) -R '^sim\.'
+
+test: test-deps compile test-simulator ## Run the C++ tests, then those on pools of real processes, with shared memory and without
+	ctest --preset release -j $(TEST_JOBS) -E '^sim\.'
 	$(VENV_PYTHON) -B tests/audit/selftest.py >/dev/null
 	$(PYTEST)
 	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/api/test_shared_memory.py
@@ -103,18 +106,13 @@ gpu-deps:
 
 test-sanitizers: test-asan test-asan-starved test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
 
-test-asan test-tsan: test-%: test-%-simulator test-%-real
+test-asan: test-asan-simulator test-asan-real
+
+test-tsan: test-tsan-real
 
 # The simulator has a clock of its own, so the timeout is there only to end a hang.
-test-asan-simulator test-tsan-simulator: test-%-simulator: compile-%
-	scripts/sanitized.sh $* ctest --preset $* -j $(JOBS) --timeout 3000 -R '^sim\.'
-
-# The parts of test-tsan-simulator that start threads: seeds of every kind do, and some of the stories.
-test-tsan-seeds: compile-tsan
-	scripts/sanitized.sh tsan ctest --preset tsan -j $(JOBS) --timeout 3000 -R '^sim\.' -E '^sim\.stories\.'
-
-test-tsan-stories: compile compile-tsan
-	scripts/threaded-stories.sh $(JOBS)
+test-asan-simulator: compile-asan
+	scripts/sanitized.sh asan ctest --preset asan -j $(JOBS) --timeout 3000 -R '^sim\.'
 
 # One of them runs the cluster tests over sockets. tests/cluster/api/test_shared_memory.py shares memory in both.
 test-asan-real test-tsan-real: test-%-real: compile-%

@@ -1,3 +1,7 @@
+if(CMAKE_CXX_FLAGS MATCHES -fsanitize=thread) # See one_thread.cc.
+  return()
+endif()
+
 find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS world/*.cc check/*.cc random/*.cc)
@@ -5,7 +9,7 @@ add_library(sim STATIC ${sources} operator.cc pool.cc simulation.cc stored_views
 target_include_directories(sim PUBLIC .)
 target_link_libraries(sim PUBLIC rangewell_node rangewell_meta rangewell_client)
 
-add_executable(rangewell-sim main.cc)
+add_executable(rangewell-sim main.cc one_thread.cc)
 target_link_libraries(rangewell-sim sim CLI11::CLI11)
 
 if(TARGET bench_scenarios)
@@ -16,11 +20,8 @@ if(TARGET bench_scenarios)
 endif()
 
 file(GLOB_RECURSE stories CONFIGURE_DEPENDS stories/*.cc)
-add_executable(sim_stories ${stories})
+add_executable(sim_stories ${stories} one_thread.cc)
 target_link_libraries(sim_stories sim GTest::gtest_main)
-
-add_library(no_threads MODULE no_threads.cc)
-set_target_properties(no_threads PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
 # In shards, since under a sanitizer they take over an hour of one core.
 foreach(shard RANGE 96)
