@@ -465,15 +465,15 @@ TEST_P(Story, ReadsAtRelaysKeepTheOnlyReplicaThoughThePoolTurnsOverBetweenReport
   EXPECT_TRUE(holder.Holds(Latest("k").version));
 }
 
-// Its lead is a share of a node's memory. With only twenty objects in a node, placement's dice use that up on
-// about one seed in 40, so the next story has more.
+// Its lead is a share of a node's memory. With only twenty objects in each of several nodes, placement's dice
+// could use that up, so this story has one node and the next has more objects.
 TEST_P(Story, AParentOutlivesItsChildren) {
-  Begin({.node_memory = kSmallNode});
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kSmallNode});
   const std::vector<std::string> chain = {"a", "b", "c", "d", "e", "f", "g", "h"};
   for (const std::string& key : chain) Put(key);
   ASSERT_TRUE(Client(0).client->Touch(chain).ok());
   for (int i = 0; !Holders("h").empty(); ++i) Put(std::to_string(i));
-  EXPECT_FALSE(Holders("a").empty());
+  for (const char* parent : {"a", "b", "c", "d"}) EXPECT_FALSE(Holders(parent).empty()) << parent;
 }
 
 TEST_P(Story, AParentOutlivesItsChildrenAmongManyObjects) {
