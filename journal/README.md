@@ -63,6 +63,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [what-a-drive-keeps.md](what-a-drive-keeps.md) | An LRU on a log: passing over dense segments, and moving only what is wanted |
 | [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
 | [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
+| [planning-capacity.md](planning-capacity.md) | Foretelling the hit rate of another size, from a sample of keys |
 | [quotas-and-disks.md](quotas-and-disks.md) | Moving a replica must not make a quota evict |
 | [puts-wait-for-saves.md](puts-wait-for-saves.md) | A put takes only what is saved, unless the drives stay behind |
 | [room-for-copies.md](room-for-copies.md) | Only a put may overwrite what is on a drive |

@@ -151,6 +151,9 @@ class Client {
 
   Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
+  // For the reads and puts of one namespace, or of all. It is kMiss if there have been none lately.
+  Result<CapacityPlan> Plan(std::optional<std::string> name_space = {},
+                            Duration timeout = std::chrono::seconds(2));
   Counters counters() const;
 
  private:

@@ -249,6 +249,18 @@ struct TierStatus {
   double writes_per_day_limit = 0;  // and their budget for that.
 };
 
+// What the hit rate would be with other amounts of room, which is memory and disks alike. It is the bytes
+// read over those read and put, in about the last hour, since a cache's user puts what it has missed.
+struct CapacityPlan {
+  uint64_t memory = 0;  // Of the nodes that are up.
+  uint64_t disk = 0;
+  double at_half = 0;
+  double now = 0;
+  double at_twice = 0;
+  double at_four_times = 0;
+  double unbounded = 0;
+};
+
 struct PoolStatus {
   std::string pool_id;
   uint32_t shards = 0;

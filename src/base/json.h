@@ -23,6 +23,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierStatus, name, capacity, bytes, hits, evic
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, pool_id, shards, replicas, serving, metas, nodes, awaited,
                                    namespaces, tiers, advice, halted)
 
+inline void to_json(nlohmann::json& json,
+                    const CapacityPlan& plan) {  // NOLINT(readability-identifier-naming)
+  json = {{"memory", plan.memory},
+          {"disk", plan.disk},
+          {"hit_rate",
+           {{"0.5", plan.at_half},
+            {"1", plan.now},
+            {"2", plan.at_twice},
+            {"4", plan.at_four_times},
+            {"unbounded", plan.unbounded}}}};
+}
+
 // Names come from other processes and need not be UTF-8.
 inline std::string JsonText(const nlohmann::json& value) {
   return value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -210,6 +210,10 @@ Status Clear(const PoolOptions& pool, const ClearCommand& command);
 
 Status ShowStatus(const PoolOptions& pool, bool json, bool watch);
 
+// plan.cc
+
+Status ShowPlan(const PoolOptions& pool, const std::optional<std::string>& name_space, bool json);
+
 // quota.cc
 
 struct QuotaCommand {

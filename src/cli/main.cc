@@ -243,6 +243,12 @@ class CommandLine {
     status->add_flag("--json", json_, "Print JSON");
     status->add_flag("--watch", watch_, "Show it afresh every second, until Ctrl-C");
 
+    CLI::App* plan = add("plan", "Show what the hit rate would be with less memory and disk, or more",
+                         [this] { return ShowPlan(pool_, planned_, json_); });
+    plan->remove_option(plan->get_option("--namespace"));
+    plan->add_option("--namespace", planned_, "Count only this one's reads and puts");
+    plan->add_flag("--json", json_, "Print JSON");
+
     CLI::App* quota = add("quota", "Show or set the memory that a namespace may take",
                           [this] { return Quota(pool_, quota_, json_); });
     quota->remove_option(quota->get_option("--namespace"));
@@ -583,6 +589,7 @@ class CommandLine {
   std::vector<std::string> hosts_ = {"127.0.0.1", "localhost"};
   std::string key_;
   bool json_ = false;
+  std::optional<std::string> planned_;
   bool watch_ = false;
   bool replace_ = false;
   bool check_ = false;

@@ -441,6 +441,12 @@ void Client::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
   impl_->engine.DescribeAsync(timeout, std::move(done));
 }
 
+Result<CapacityPlan> Client::Plan(std::optional<std::string> name_space, Duration timeout) {
+  return Await<Result<CapacityPlan>>([&](Done<Result<CapacityPlan>> done) {
+    if (!impl_->Refuses(done)) impl_->engine.PlanAsync(std::move(name_space), timeout, std::move(done));
+  });
+}
+
 Counters Client::counters() const { return impl_->engine.counters(); }
 
 }  // namespace rangewell

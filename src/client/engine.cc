@@ -341,7 +341,19 @@ void Engine::QuotaAsync(std::string_view name_space, Duration timeout,
 }
 
 void Engine::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
-  DescribeOperation::Launch(*context_, Bounded(timeout), std::move(done));
+  DescribeOperation::Launch(*context_, Bounded(timeout), [done = std::move(done)](Result<Described> pool) {
+    pool.ok() ? done(std::move(pool->status)) : done(pool.status());
+  });
+}
+
+void Engine::PlanAsync(std::optional<std::string> name_space, Duration timeout,
+                       Done<Result<CapacityPlan>> done) {
+  if (Status valid = name_space ? CheckNamespace(*name_space) : Status(); !valid.ok()) return done(valid);
+  DescribeOperation::Launch(
+      *context_, Bounded(timeout),
+      [name = name_space.value_or(""), done = std::move(done)](const Result<Described>& pool) {
+        done(pool.ok() ? PlanOf(*pool, name) : pool.status());
+      });
 }
 
 }  // namespace rangewell::client

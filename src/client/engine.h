@@ -56,6 +56,7 @@ class Engine {
                      Done<Status> done, const std::stop_token& stop = {});
   void QuotaAsync(std::string_view name_space, Duration timeout, Done<Result<std::optional<uint64_t>>> done);
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
+  void PlanAsync(std::optional<std::string> name_space, Duration timeout, Done<Result<CapacityPlan>> done);
   Counters counters() const;
 
  private:

@@ -45,6 +45,23 @@ void AddUp(const wire::NamespaceFigures& figures, wire::NamespaceFigures& sum) {
 
 }  // namespace
 
+double RoomOverUse(const std::deque<NodeInfo>& nodes) {
+  constexpr double kLastCopiesInAFullPool = 0.85;
+  constexpr size_t kNodesSampled = 32;
+  double memory = 0, in_memory = 0, disk = 0, on_disk = 0;
+  for (size_t i = 0; i < nodes.size(); i += 1 + nodes.size() / kNodesSampled) {
+    const NodeInfo& node = nodes[i];
+    if (!node.up()) continue;
+    memory += kLastCopiesInAFullPool * static_cast<double>(node.heartbeat.memory());
+    in_memory +=
+        static_cast<double>(node.heartbeat.used() - std::min(node.heartbeat.used(), node.spare_bytes));
+    disk += static_cast<double>(node.heartbeat.disk_tier().capacity());
+    on_disk += static_cast<double>(node.heartbeat.disk_tier().bytes());
+  }
+  const double use = std::max(in_memory, on_disk);
+  return use > 0 ? std::max(1.0, std::max(memory, disk) / use) : 1;
+}
+
 void Figures::Add(const NodeInfo& node) {
   memories_.push_back(node.heartbeat.memory_tier());
   if (node.heartbeat.has_disk_tier()) disks_.push_back(node.heartbeat.disk_tier());

@@ -11,6 +11,7 @@ class Figures {
   // It leaves out the namespaces that `grant` does not name.
   explicit Figures(access::Grant grant) : grant_(std::move(grant)) {}
 
+  const access::Grant& grant() const { return grant_; }
   void Add(const NodeInfo& node);
   void MoveTo(wire::Description& description, const wire::PoolMap& map);
 
@@ -19,5 +20,8 @@ class Figures {
   std::map<std::string, wire::NamespaceFigures> sums_;
   std::vector<wire::TierFigures> memories_, disks_;
 };
+
+// About how many times as many objects the nodes could hold, or 1 if they are full.
+double RoomOverUse(const std::deque<NodeInfo>& nodes);
 
 }  // namespace rangewell::meta

@@ -155,6 +155,7 @@ void Server::ContinueInquiry(const std::shared_ptr<Inquiry>& inquiry) {
   wire::Description description = Describe();
   description.mutable_nodes()->Swap(&inquiry->nodes);
   inquiry->figures.MoveTo(description, membership_->map());
+  shards_->reuse().Describe(inquiry->figures.grant(), description);
   inquiry->done(std::move(description));
 }
 

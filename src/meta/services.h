@@ -11,6 +11,7 @@
 #include "meta/log/log_writer.h"
 #include "meta/ownership/membership.h"
 #include "meta/repair/repair_queue.h"
+#include "meta/reuse/reuse.h"
 #include "meta/roster.h"
 #include "meta/stats.h"
 #include "meta/views/grants.h"
@@ -29,6 +30,7 @@ struct Services {
   std::function<void(NodeId)> heartbeat_soon;  // The shards have news for that node.
   Feed feed;
   std::shared_ptr<OpenEntries> open_entries;
+  Reuse reuse;
 
   LogWriter writer{loop, ledger, membership};
   NodeLists lists{loop, roster, writer};

@@ -201,8 +201,10 @@ void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
   Entry* entry = catalog_.Find(use.key(), wire::VersionOf(use.version()));
   if (entry == nullptr) return;
   NoteUse(*entry);
+  services_.reuse.NoteRead(use.key(), use.bytes() > 0 ? use.bytes() : use.reads() * entry->size,
+                           entry->origin.expires_ms);
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
-    if (holder->id != node && holder->up())
+    if (holder->id != node && holder->up() && use.reads() > 0)
       holder->pending_uses.Add(entry->version, use.reads(), std::nullopt);
   }
 }
@@ -211,6 +213,7 @@ void Shard::Touch(const wire::Touch::Key& touched) {
   Entry* entry = catalog_.Find(touched.key());
   if (entry == nullptr) return;
   NoteUse(*entry);
+  services_.reuse.NoteTouch(touched.key());
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
     if (holder->up()) holder->pending_uses.Add(entry->version, 0, touched.followers());
   }

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "meta/figures.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -54,9 +55,16 @@ ShardSet::ShardSet(io::Loop& loop, const Config& config, ledger::Ledger& ledger,
                      [this](uint32_t index) {
                        if (Shard* shard = Find(index)) shard->tenure().AdvanceSoon();
                      }),
-                std::make_shared<OpenEntries>(loop, config.open_entries)},
+                std::make_shared<OpenEntries>(loop, config.open_entries),
+                Reuse(loop, [this] { return RoomInObjects(); })},
       start_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()) {}
+
+double ShardSet::RoomInObjects() const {
+  size_t objects = 0;
+  ForEach([&](const Shard& shard) { objects += shard.objects(); });
+  return static_cast<double>(objects) * RoomOverUse(services_.roster.nodes());
+}
 
 void ShardSet::FollowMap() {
   const wire::PoolMap& map = membership_.map();

@@ -64,6 +64,7 @@ class ShardSet {
   Standby& standby() { return services_.standby; }
   wire::FairQueue& background() { return services_.background; }
   Feed& feed() { return services_.feed; }
+  Reuse& reuse() { return services_.reuse; }
   bool copies_wait() const { return !services_.repairs.empty(); }
   bool logs_stalled() const { return membership_.confirmed() && services_.writer.stalled(); }
 
@@ -79,6 +80,7 @@ class ShardSet {
   };
 
   uint32_t IndexOf(const std::string& key) const;
+  double RoomInObjects() const;
   void ContinueCensuses(size_t shards_left, Duration worked);
   void EndInventories(NodeInfo& node, const std::map<uint32_t, Shard*>& listed);
   void NoteIfStuck(NodeInfo& node) const;

@@ -216,7 +216,8 @@ void Store::MakeReadable(Replica& replica, Time now) {
   stats_.object_bytes += replica.size;
 }
 
-Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read, Time deadline) {
+Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long_read, Time deadline,
+                          uint64_t bytes) {
   const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
@@ -226,9 +227,14 @@ Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long
     if (!std::exchange(report_due_, true)) hooks_.on_frequent_read();
   }
   if (replica == nullptr) return {};
-  if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0, long_read, deadline);
-  if (first) replica->NoteReadHere(replica->last_used);
-  if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
+  if (purpose != kNoUse) {
+    NoteReads(*replica, first ? 1 : 0, long_read, deadline);
+    if (first) replica->NoteReadHere(replica->last_used);
+    const bool listed = replica->HasUnreportedUse();
+    replica->unreported_reads += first ? 1 : 0;
+    replica->AddUnreportedBytes(bytes);
+    if (!listed && replica->HasUnreportedUse()) unreported_.push_back(version);
+  }
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
   storage::DiskPin copy = disk_->tier().Open(*replica);
   stats_.disk_hits += first ? 1 : 0;
@@ -271,11 +277,11 @@ std::vector<Usage> Store::TakeUsage(bool all) {
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
     Replica* replica = FindPublished(versions[i]);
-    if (replica == nullptr || replica->unreported_reads == 0) continue;
+    if (replica == nullptr || !replica->HasUnreportedUse()) continue;
     if (disk_) disk_->tier().NoteUse(*replica);  // A read in memory leaves that until now.
     CountHits(replica->key(), versions[i], replica->unreported_reads);
     usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),
-                     replica->replica_set});
+                     replica->replica_set, replica->TakeUnreportedBytes()});
   }
   stats_.memory_hits = std::max(stats_.memory_hits, hits_ - std::min(hits_, stats_.disk_hits));
   return usage;

@@ -50,7 +50,8 @@ struct Usage {
   std::string key;
   Version version;
   uint32_t reads = 0;
-  ReplicaSet replica_set = {};  // A relay knows none.
+  ReplicaSet replica_set = {};  // A relay knows none,
+  uint64_t bytes = 0;           // and does not count these.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
@@ -194,7 +195,8 @@ class Store {
   // A further request of a read that has been counted is a use, but not another read.
   enum Purpose { kRead, kFurtherRequest, kNoUse };
   // `long_read` is the id of a read that will make further requests, until EndLongRead or its `deadline`.
-  Opened Open(const Version& version, Purpose purpose, uint64_t long_read = 0, Time deadline = kNever);
+  Opened Open(const Version& version, Purpose purpose, uint64_t long_read = 0, Time deadline = kNever,
+              uint64_t bytes = 0);
   void EndLongRead(const Version& version, uint64_t id);
   // These two are null unless it is in memory.
   Pin Use(const Version& version) { return Open(version, kRead).in_memory; }

@@ -8,9 +8,6 @@
 namespace rangewell::wire {
 namespace {
 
-// Most of the reuse in public traces of chats and agents comes within an hour.
-constexpr double kWantedAgeSeconds = 3600;
-
 TierStatus StatusOf(std::string name, const TierFigures& tier) {
   return {.name = std::move(name),
           .capacity = tier.capacity(),
@@ -26,19 +23,14 @@ TierStatus StatusOf(std::string name, const TierFigures& tier) {
 
 std::string Rounded(double number) { return fmt::format("{:.{}f}", number, number < 10 ? 1 : 0); }
 
-// At a steady rate of puts, an object's stay is in proportion to the room.
 std::string AdviceOnSize(const TierFigures& memory, const TierFigures& disk) {
-  const bool has_disks = disk.capacity() > 0;
-  const double age = has_disks ? disk.eviction_age_s() : memory.eviction_age_s();
+  const double age = disk.capacity() > 0 ? disk.eviction_age_s() : memory.eviction_age_s();
   if (age == 0 && memory.eviction_age_s() == 0)
     return "No object has lately been evicted for room, so more of it would add no hits.";
   if (age == 0)
     return "No object has lately been evicted from a disk, so larger ones would add no room that is needed.";
-  const std::string stay = fmt::format("An unused object stays for about {}.", FormatSeconds(age));
-  if (age >= kWantedAgeSeconds) return stay + " More room would add few hits.";
-  return fmt::format("{} For an hour, give the nodes {} {} times {}.", stay,
-                     has_disks ? "a --disk-size" : "a --disk of", Rounded(kWantedAgeSeconds / age),
-                     has_disks ? "as large" : "their memory");
+  return fmt::format("An unused object stays for about {}. `rangewell plan` says what more room would give.",
+                     FormatSeconds(age));
 }
 
 }  // namespace

@@ -196,8 +196,8 @@ BUGS = [
     Bug(
         "a read that has given up keeps its object, so new ones are evicted",
         "src/node/serve/answer_handler.cc",
-        "read.read_id() : 0, deadline_)",
-        "read.read_id() : 0)",
+        "read.read_id() : 0, deadline_, ",
+        "read.read_id() : 0, kNever, ",
     ),
     Bug(
         "a read that goes on receiving after its call has ended",

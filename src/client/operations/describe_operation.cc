@@ -58,12 +58,34 @@ bool Balanced(const wire::PoolMap& map) {
 
 }  // namespace
 
+Result<CapacityPlan> PlanOf(const Described& pool, std::string_view name_space) {
+  const auto sum = [&](double (wire::ReuseFigures::*count)() const) {
+    double bytes = 0;
+    for (const auto& figures : pool.reuse)
+      bytes += figures.name_space() == name_space ? (figures.*count)() : 0;
+    return bytes;
+  };
+  const double read = sum(&wire::ReuseFigures::read);
+  const double all = read + sum(&wire::ReuseFigures::put);
+  if (!(all > 0))
+    return Status(Code::kMiss, "the meta servers have lately seen no read or put that you may know of");
+  const auto rate = [&](double gained) { return std::clamp((read + gained) / all, 0.0, 1.0); };
+  CapacityPlan plan{.at_half = rate(-sum(&wire::ReuseFigures::lost_at_half)),
+                    .now = rate(0),
+                    .at_twice = rate(sum(&wire::ReuseFigures::spared_at_twice)),
+                    .at_four_times = rate(sum(&wire::ReuseFigures::spared_at_four_times)),
+                    .unbounded = rate(sum(&wire::ReuseFigures::spared_at_all))};
+  for (const TierStatus& tier : pool.status.tiers)
+    (tier.name == "disk" ? plan.disk : plan.memory) = tier.capacity;
+  return plan;
+}
+
 void DescribeOperation::Launch(Context& context, Duration timeout,
-                               std::function<void(Result<PoolStatus>)> done) {
+                               std::function<void(Result<Described>)> done) {
   IoThread& io_thread = *context.io_threads.front();
-  const auto call = NewCall<Result<PoolStatus>>(io_thread.loop().Now() + timeout,
-                                                Status(Code::kUnavailable, "no meta server answered in time"),
-                                                std::move(done));
+  const auto call = NewCall<Result<Described>>(io_thread.loop().Now() + timeout,
+                                               Status(Code::kUnavailable, "no meta server answered in time"),
+                                               std::move(done));
   context.calls.Add(call);
   io_thread.Launch(std::make_unique<DescribeOperation>(context, timeout, call), call);
 }
@@ -87,9 +109,18 @@ void DescribeOperation::AskMembers() {
     wire::Caller& server = context_.router.CallerFor(servers_[index]);
     context_.router.Call(server, call, timeout_ / 2, lifetime_.Guard([this, index](wire::Message* answer) {
       if (answer != nullptr) descriptions_[index] = std::move(*answer->mutable_description());
-      if (--waiting_ == 0) Finish(*call_, Combine());
+      if (--waiting_ == 0) Answer();
     }));
   }
+}
+
+void DescribeOperation::Answer() {
+  Described pool{.status = Combine()};
+  for (const auto& description : descriptions_) {
+    if (description)
+      pool.reuse.insert(pool.reuse.end(), description->reuse().begin(), description->reuse().end());
+  }
+  Finish(*call_, std::move(pool));
 }
 
 PoolStatus DescribeOperation::Combine() const {

@@ -6,12 +6,20 @@
 
 namespace rangewell::client {
 
+struct Described {
+  PoolStatus status;
+  std::vector<wire::ReuseFigures> reuse;  // Those of every server.
+};
+
+// `name_space` is empty for all.
+Result<CapacityPlan> PlanOf(const Described& pool, std::string_view name_space);
+
 class DescribeOperation final : public Operation {
  public:
   // `done` runs on any of the client's threads.
-  static void Launch(Context& context, Duration timeout, std::function<void(Result<PoolStatus>)> done);
+  static void Launch(Context& context, Duration timeout, std::function<void(Result<Described>)> done);
 
-  DescribeOperation(Context& context, Duration timeout, CallPtr<Result<PoolStatus>> call)
+  DescribeOperation(Context& context, Duration timeout, CallPtr<Result<Described>> call)
       : context_(context), timeout_(timeout), call_(std::move(call)) {}
 
   void Start() override;
@@ -20,10 +28,11 @@ class DescribeOperation final : public Operation {
  private:
   void AskMembers();
   PoolStatus Combine() const;
+  void Answer();
 
   Context& context_;
   Duration timeout_;
-  const CallPtr<Result<PoolStatus>> call_;
+  const CallPtr<Result<Described>> call_;
   wire::PoolMap map_;
   std::vector<std::string> servers_;
   std::vector<std::optional<wire::Description>> descriptions_;  // One for each.

@@ -47,8 +47,8 @@ void DrainOperation::Start() {
 void DrainOperation::Look() {
   if (call_->revoked()) return Finish();
   auto saw = lifetime_.Guard(
-      [this](const Result<PoolStatus>& pool) { pool.ok() ? Saw(*pool) : EndIfItLasts(pool.status()); });
-  DescribeOperation::Launch(context_, kCallTimeout, [&home = loop(), saw](Result<PoolStatus> pool) {
+      [this](const Result<Described>& pool) { pool.ok() ? Saw(pool->status) : EndIfItLasts(pool.status()); });
+  DescribeOperation::Launch(context_, kCallTimeout, [&home = loop(), saw](Result<Described> pool) {
     home.Post([saw, pool = std::move(pool)]() mutable { saw(pool); });
   });
 }

@@ -361,6 +361,7 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
       std::ranges::any_of(entry->copies, &Copy::failed))
     return AskToMakeGood(*entry, put->respond);
   entry->seen_together = true;
+  services_.reuse.NotePut(put->key, entry->size, entry->origin.expires_ms);
   reconciler_.spares().Published(*entry, put->writer_host);
   put->respond(wire::ResponseMessage(wire::OK));
 }

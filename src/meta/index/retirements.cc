@@ -69,6 +69,7 @@ void Retirements::Retire(Entry& entry, std::string key, Stamp before, io::Callba
 
   entry.was_lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
   entry.phase = Entry::kRetiring;
+  services_.reuse.NoteRemove(entry.key);
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kHeld) catalog_.Set(entry, copy.node, Copy::kOrdered);
   }

@@ -61,6 +61,7 @@ void ObjectReports::SendUses(Uses which) {
     use.set_key(usage.key);
     wire::SetVersion(use.mutable_version(), usage.version);
     use.set_reads(usage.reads);
+    use.set_bytes(usage.bytes);
     use.set_for_holder(holder);
     if (report.uses().uses_size() < int{kMaxItemsPerReport}) return;
     link.Send(report);

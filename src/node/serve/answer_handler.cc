@@ -19,6 +19,14 @@ Store::Purpose PurposeOf(const wire::Read& read, const RecentReads& recent) {
   return counted ? Store::kFurtherRequest : Store::kRead;
 }
 
+// Its patterns have yet to be checked, so this is only for figures. A relay's readers count for it.
+uint64_t BytesAskedBy(const wire::Read& read) {
+  uint64_t bytes = 0;
+  for (int i = 3; i < read.patterns_size() && !read.copy(); i += 4)
+    bytes += read.patterns(i - 2) * read.patterns(i);
+  return bytes;
+}
+
 }  // namespace
 
 AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
@@ -37,7 +45,8 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const Store::Purpose purpose = PurposeOf(read, session_.worker().egress().reads());
   long_read_ = read.long_read();
   session_.stream().socket().MarkAsBackground(purpose == Store::kNoUse);
-  auto [replica, on_disk] = store.Open(version, purpose, read.long_read() ? read.read_id() : 0, deadline_);
+  auto [replica, on_disk] =
+      store.Open(version, purpose, read.long_read() ? read.read_id() : 0, deadline_, BytesAskedBy(read));
   auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();
   if (!replica && !on_disk && !relay) return {wire::MISS};

@@ -2,11 +2,13 @@
 // end and a place for each part of the storage that keeps something about it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <new>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/age.h"
 #include "base/fading_count.h"
@@ -52,6 +54,9 @@ class ReadHistory {
   // will make further requests, until its `deadline` at the latest.
   void Add(uint32_t reads, Time now, uint64_t long_read, Time deadline = kNever);
   void NoteReadHere(Time now) { last_read_here_ = now; }  // Besides that.
+  void AddUnreported(uint64_t bytes) { unreported_bytes_ += bytes; }
+  uint64_t TakeUnreported() { return std::exchange(unreported_bytes_, 0); }
+  uint64_t unreported_bytes() const { return unreported_bytes_; }
   void EndLongRead(uint64_t id);
   void Expect(Time until);
   // About the reads of the last two seconds.
@@ -67,6 +72,7 @@ class ReadHistory {
   Time in_demand_until_ = kLongAgo;
   uint64_t long_read_ = 0;  // The last to have made a request.
   Time long_read_until_ = kLongAgo;
+  uint64_t unreported_bytes_ = 0;  // Read here, and not yet told to its owner.
 };
 
 struct MemoryCopy;
@@ -96,7 +102,10 @@ class Replica {
 
   // Counts as a use too.
   void NoteReads(uint32_t count, Time now, uint64_t long_read = 0, Time deadline = kNever);
-  void NoteReadHere(Time now) { reads_->NoteReadHere(now); }  // After that.
+  void NoteReadHere(Time now) { reads_->NoteReadHere(now); }  // After that, as are the next two.
+  void AddUnreportedBytes(uint64_t bytes) { reads_->AddUnreported(std::min(bytes, size)); }
+  uint64_t TakeUnreportedBytes() { return reads_->TakeUnreported(); }
+  bool HasUnreportedUse() const { return unreported_reads > 0 || (reads_ && reads_->unreported_bytes() > 0); }
   void EndLongRead(uint64_t id);
   void ExpectReads(Time until);  // It was being read before it came here, and counts as that meanwhile.
   const ReadHistory* reads() const { return reads_.get(); }  // Null if it has never been read.
