@@ -54,7 +54,7 @@ In `rangewell-model`, with the loads of `tests/sim/load/cases.txt`, two seeds ea
 | `pause` | 38, 39 | 39, 42 | 2, 2 | 0, 2 | 10, 10 | 9, 9 |
 | `peak`, all reads | 41, 42 | 40, 43 | 0, 0 | 0, 0 | 4, 5 | 2, 3 |
 
-**`failover` and `limp` have no valid run on real processes.** Six at once were too many for the quiet machine: `failover` did not finish, and `limp` was short of processors, where the new client failed 67,000 to 68,000 reads and the old 52,000 to 53,000.
+**`failover` and `limp` had no valid run on real processes** until [later](timing-one-view.md). Six at once were too many for the quiet machine: `failover` did not finish, and `limp` was short of processors, where the new client failed 67,000 to 68,000 reads and the old 52,000 to 53,000.
 With 12 hosts, side by side on shared cores, `failover` failed 103, 57 and 101 reads against 18, 44 and 193 as it was, and `limp` 1,823, 1,343 and 1,571 against 1,204, 1,191 and 2,759. Most of those runs warned of lag. One `limp` on each side, of all these, broke `repairs_needed`.
 
 ## Not built

@@ -81,4 +81,4 @@ Late calls were 320, 315 and 80. `slice` counts those from when a read was due, 
 ## What is not known
 
 In `failover` on shared, busy cores, bursts of refusals came in all five runs of the new client, with 6 to 83 reads, and in three of four of the old, with 4 to 484. The machine's stalls hide any difference.
-If a quiet run shows one, try squaring both terms, so that a fault's few failures hardly shorten the queue.
+If a quiet run shows one, try squaring both terms, so that a fault's few failures hardly shorten the queue. [Three quiet runs](timing-one-view.md) later showed none.
