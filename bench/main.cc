@@ -120,7 +120,8 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
   add("write", "Two-replica puts into a full pool, against sending the bytes twice", Write);
   add("cold", "As full, but each object is put into a full pool and read once", Cold);
   add("local", "Reads and puts on the node's own host, with shared memory and without", Local);
-  add("lookups", "Uncached, batched lookups from one meta server and from four", Lookups);
+  add("lookups", "Uncached, batched lookups from one meta server, from four, and from one with four threads",
+      Lookups);
   const auto disk = std::make_shared<DiskOptions>();
   CLI::App* from_disk = add(
       "disk", "As full, from 16 GiB on a disk under $TMPDIR, beside fio",

@@ -149,6 +149,8 @@ void AddPoolOptions(CLI::App& command, Tuning& tuning) {
       ->check(CLI::Range(3, 4096));
   command.add_option("--metas", tuning.metas, "Meta servers, which --scale shrinks otherwise")
       ->check(CLI::Range(2, 64));
+  command.add_option("--meta-threads", tuning.meta_threads, "Threads of each meta server (default 1)")
+      ->check(CLI::Range(1, 32));
   command.add_option("--link-mbit", tuning.link_mbit, "The cap on each host's link; 0 for none");
   command.add_option("--node-bytes", tuning.node_bytes, "Each node's memory")
       ->transform(CLI::AsSizeValue(true));

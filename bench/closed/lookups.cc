@@ -61,9 +61,9 @@ struct Tally {
 
 class LookupPool {
  public:
-  LookupPool(uint32_t metas, int clients)
-      : batch_keys_(metas * kBatchKeys),
-        pool_({.node_bytes = kNodeBytes, .metas = metas, .node_threads = 1}),
+  LookupPool(uint32_t metas, uint32_t threads, int clients)
+      : batch_keys_(metas * threads * kBatchKeys),
+        pool_({.node_bytes = kNodeBytes, .metas = metas, .meta_threads = threads, .node_threads = 1}),
         next_(clients) {
     const std::unique_ptr<Client> writer = pool_.AwaitServing();
     const std::byte body{};
@@ -136,18 +136,21 @@ Report Lookups(const Options& options, const ClosedOptions& closed) {
   EnterNewNetwork();
   const int clients = closed.readers.empty() ? options.Scaled(kClients) : closed.readers.back();
   const double seconds = options.seconds.value_or(kRunSeconds);
-  std::array<LookupPool, 2> pools = {LookupPool(1, clients), LookupPool(4, clients)};
-  std::array<Tally, 2> totals;
+  std::array<LookupPool, 3> pools = {LookupPool(1, 1, clients), LookupPool(4, 1, clients),
+                                     LookupPool(1, 4, clients)};
+  constexpr std::array kNames = {"one server  ", "four servers", "four threads"};
+  std::array<Tally, 3> totals;
   for (int round = 0; round < closed.rounds; ++round) {
     for (size_t i = 0; i < pools.size(); ++i) {
       pools[i].Measure(seconds / 5);
       const Tally tally = pools[i].Measure(seconds);
-      Progress(fmt::format("{} {}", i == 0 ? "one server  " : "four servers", tally.Fields().dump()));
+      Progress(fmt::format("{} {}", kNames[i], tally.Fields().dump()));
       totals[i].Add(tally);
     }
   }
   Report report = totals[1].Fields();
   report["against"]["one_server"] = totals[0].Fields();
+  report["against"]["four_threads"] = totals[2].Fields();
   report["scaling"] = Ratio(report["lookups_per_s"], report["against"]["one_server"]["lookups_per_s"]);
   return report;
 }

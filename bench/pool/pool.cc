@@ -9,6 +9,7 @@
 
 #include "access/token.h"
 #include "base/ids.h"
+#include "base/values.h"
 #include "common/clock.h"
 #include "common/must.h"
 #include "common/sandbox.h"
@@ -22,7 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr uint16_t kServerPort = 7400;
 constexpr uint16_t kEtcdPeerPort = 7401;
-constexpr uint16_t kHttpPort = 7402;
+constexpr uint16_t kHttpPort = 7499;
 // Servers run in this group, which is how a cut tells their sockets from those of the clients beside them.
 constexpr gid_t kServerGroup = 7400;
 constexpr double kStartSeconds = 120;
@@ -54,7 +55,10 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
       servers_.push_back({.target = {role, i},
                           .listen = Listen(servers_.size(), kServerPort),
                           .log = folder_ / fmt::format("{}-{}.log", ToString(role), i)});
-      if (role == Role::kMeta) address_ += (i > 0 ? "," : "") + servers_.back().listen;
+      if (role != Role::kMeta) continue;
+      address_ += (i > 0 ? "," : "") + servers_.back().listen;
+      for (uint32_t thread = 1; thread < shape.meta_threads && !network_; ++thread)
+        Must(ports_.ReserveExactly(AddressOfThread(i, thread)));
     }
   }
 
@@ -71,6 +75,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     if (server.target.role == Role::kMeta) {
       server.http = Listen(IndexOf(server.target), kHttpPort);
       add({"--http", server.http, "--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
+      if (shape.meta_threads > 1) add({"--threads", std::to_string(shape.meta_threads)});
       if (!shape.shedding) add({"--shedding", "off"});
       if (shape.zones.are_domains)
         add({"--domain", fmt::format("zone:{}", shape.zones.Of(IndexOf(server.target)))});
@@ -108,6 +113,12 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     Start(servers_[i]);
     launched.push_back(Now() - began_);
   }
+}
+
+std::string Pool::AddressOfThread(uint32_t meta, uint32_t thread) const {
+  HostAndPort address = Must(ParseAddress(AddressOf({Role::kMeta, meta})));
+  address.port += thread;
+  return address.ToString();
 }
 
 std::vector<std::string> Pool::MetaSites() const {
@@ -198,7 +209,7 @@ std::unique_ptr<Client> Pool::AwaitServing() {
     }
     const size_t nodes = std::ranges::count(status->nodes, true, &NodeStatus::up);
     const size_t metas = std::ranges::count_if(status->metas, [](auto& m) { return m.up && m.shards > 0; });
-    if (status->serving && nodes == shape_.nodes && metas == shape_.metas) {
+    if (status->serving && nodes == shape_.nodes && metas == size_t{shape_.metas} * shape_.meta_threads) {
       std::vector<double>& up = start_seconds_.emplace_back("nodes up", 0).second;
       for (uint32_t i = 0; i < shape_.nodes; ++i) up.push_back(up_after[servers_[i].listen]);
       start_seconds_.push_back({"pool serves", {Now() - began_}});

@@ -43,6 +43,7 @@ class Pool {
   std::vector<std::string> MetaSites() const;  // The meta servers' --http addresses.
   const std::string& address() const { return address_; }
   const std::string& AddressOf(Target target) const { return servers_[IndexOf(target)].listen; }
+  std::string AddressOfThread(uint32_t meta, uint32_t thread) const;
 
   // Where the clients that share `node`'s host connect from.
   NetworkNamespace::Visit VisitHost(uint32_t node) const;

@@ -27,6 +27,7 @@ struct PoolShape {
   uint32_t replicas = 2;
   bool shedding = true;
   uint32_t metas = 2;
+  uint32_t meta_threads = 1;
   uint32_t etcds = 0;         // With none, the ledger is a SQLite file.
   uint32_t node_threads = 0;  // 0 leaves the node's default.
   bool replica_logs = false;  // Nodes log what they store and evict, for the checker.

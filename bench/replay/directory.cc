@@ -4,7 +4,10 @@ namespace rangewell::bench {
 
 Directory::Directory(const Pool& pool, const PoolShape& shape) {
   for (uint32_t i = 0; i < shape.nodes; ++i) numbers_[pool.AddressOf({Role::kNode, i})] = i;
-  for (uint32_t i = 0; i < shape.metas; ++i) numbers_[pool.AddressOf({Role::kMeta, i})] = i;
+  for (uint32_t i = 0; i < shape.metas; ++i) {
+    for (uint32_t thread = 0; thread < shape.meta_threads; ++thread)
+      numbers_[pool.AddressOfThread(i, thread)] = i;
+  }
 }
 
 void Directory::Note(const ObjectInfo& info, Outcome& stat) const {

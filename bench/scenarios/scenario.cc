@@ -5,6 +5,7 @@ namespace rangewell::bench {
 Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape pool, uint32_t least_hosts) {
   pool.nodes = tuning.hosts.value_or(options.Scaled(pool.nodes, least_hosts));
   pool.metas = tuning.metas.value_or(options.Scaled(pool.metas, 2));
+  pool.meta_threads = tuning.meta_threads;
   pool.etcds = 3;
   pool.shedding = !tuning.no_shedding;
   pool.node_bytes = tuning.node_bytes.value_or(pool.node_bytes);

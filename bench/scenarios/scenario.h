@@ -12,6 +12,7 @@ namespace rangewell::bench {
 struct Tuning {
   std::optional<uint32_t> hosts;
   std::optional<uint32_t> metas;
+  uint32_t meta_threads = 1;
   std::optional<double> zipf;
   std::optional<uint64_t> smallest_object;
   std::optional<double> rate;  // Reads a second, in all. Puts keep their proportion.

@@ -96,6 +96,10 @@ struct MetaOptions {
   ServerOptions server;
   std::string ledger;
   io::TlsFiles ledger_tls;  // Empty means the server's own.
+  // Each is a whole server, so puts and lookups scale with them. There is one by default, since each takes a
+  // port, and a stream from every node. Add more when a server's thread is over half busy:
+  // journal/meta-on-several-cores.md.
+  int threads = 1;
 };
 Status RunMeta(const MetaOptions& options);
 

@@ -324,6 +324,8 @@ class CommandLine {
     AddLedger(meta, meta_.ledger);
     AddPoolId(meta, meta_.config.pool_id, "required, unless the secret has it");
     AddTls(meta, "--ledger-tls", meta_.ledger_tls, " for etcd, if not the server's own");
+    meta->add_option("--threads", meta_.threads, "Threads that own shards. Each takes the next port")
+        ->transform(Kind(ParseCount, 1, 32));
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
         ->transform(kCount)
         ->default_str("the pool's, at first 2");

@@ -45,11 +45,11 @@ void AddNodes(const wire::Description& description, Metrics& metrics) {
   metrics.Gauge("stranded_replicas", "Replicas on draining nodes that no other node can take.", stranded);
 }
 
-Response Scrape(meta::Server& server, const wire::Description& description, const access::Grant& visitor) {
+void AddServer(meta::Server& server, const wire::Description& description, const access::Grant& visitor,
+               Metrics& metrics) {
   const meta::Membership& membership = server.membership();
   const meta::Stats& stats = server.stats();
   const Ownership shards = OwnershipOf(membership);
-  Metrics metrics("meta");
   metrics.Gauge("confirmed", "1 while this server's renewals are landing in the ledger.",
                 membership.confirmed());
   metrics.Gauge("halted", "1 while this server cannot trust its ledger: see `rangewell recover`.",
@@ -102,8 +102,46 @@ Response Scrape(meta::Server& server, const wire::Description& description, cons
     metrics.Gauge("namespace_quota_bytes", "The memory that a namespace may take in the whole pool.",
                   quota.bytes(), {{"namespace", wire::PrintableName(quota.name_space())}});
   }
-  metrics.Messages();
-  return metrics.Render();
+}
+
+// As OnLoop, once the server has described itself.
+Response Described(const MetaThread& thread, const access::Grant& visitor,
+                   const std::function<Response(const wire::Description&)>& look) {
+  const auto description = std::make_shared<wire::Description>();
+  const auto describe = [server = thread.server, description, visitor](const io::Callback& ready) {
+    server->DescribeTo(visitor, [description, ready](wire::Description whole) {
+      *description = std::move(whole);
+      ready();
+    });
+  };
+  return OnLoop(
+      *thread.loop, [=] { return look(*description); }, describe);
+}
+
+Response Scrape(const std::vector<MetaThread>& threads, const access::Grant& visitor) {
+  const auto metrics = std::make_shared<Metrics>("meta");
+  metrics->Messages();
+  for (size_t i = 0; i < threads.size(); ++i) {
+    if (threads.size() > 1) metrics->SetCommonLabels({{"thread", std::to_string(i)}});
+    Response added =
+        Described(threads[i], visitor,
+                  [server = threads[i].server, visitor, metrics](const wire::Description& description) {
+                    AddServer(*server, description, visitor, *metrics);
+                    return Response();
+                  });
+    if (added.status != Response().status) return added;
+  }
+  return metrics->Render();
+}
+
+// The first thread's that has trouble, if any has.
+Response CheckAll(const std::vector<MetaThread>& threads, std::string (*trouble)(meta::Server&)) {
+  for (const MetaThread& thread : threads) {
+    Response result =
+        OnLoop(*thread.loop, [server = thread.server, trouble] { return CheckResult(trouble(*server)); });
+    if (result.status != Response().status) return result;
+  }
+  return CheckResult("");
 }
 
 // It costs the server's loop nothing, so it can be asked for often, and answers even when that is behind.
@@ -132,34 +170,25 @@ std::string WhyNotReady(meta::Server& server) {
 
 }  // namespace
 
-Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials) {
-  auto on_loop = [&loop](const auto& look) {
-    return [&loop, look](const Request& request) { return OnLoop(loop, [=] { return look(request); }); };
+Site MetaSite(const std::vector<MetaThread>& threads, access::CredentialsPtr credentials) {
+  auto report = [first = threads.front(), credentials](const Request& request) {
+    const access::Grant visitor = GrantOf(request, credentials);
+    return Described(first, visitor, [=](const wire::Description& description) {
+      return StatusReport(*first.server, description, visitor,
+                          access::KeysOf(credentials)->secrets.has_value());
+    });
   };
-  auto described = [&loop, &server, credentials](const auto& look) {
-    return [&loop, &server, credentials, look](const Request& request) {
-      const auto description = std::make_shared<wire::Description>();
-      const access::Grant visitor = GrantOf(request, credentials);
-      const auto describe = [&server, description, visitor](const io::Callback& ready) {
-        server.DescribeTo(visitor, [description, ready](wire::Description whole) {
-          *description = std::move(whole);
-          ready();
-        });
-      };
-      return OnLoop(
-          loop, [=] { return look(*description, visitor); }, describe);
-    };
+  auto scrape = [threads, credentials = std::move(credentials)](const Request& request) {
+    return Scrape(threads, GrantOf(request, credentials));
   };
-  auto report = [&server, credentials = std::move(credentials)](const wire::Description& description,
-                                                                const access::Grant& visitor) {
-    return StatusReport(server, description, visitor, access::KeysOf(credentials)->secrets.has_value());
-  };
-  return {{"/", [](const Request&) { return StatusPage(); }},
-          {"/status.json", described(report)},
-          {"/metrics", described(std::bind_front(Scrape, std::ref(server)))},
-          {"/metrics/messages", ScrapeMessages},
-          {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
-          {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};
+  return {
+      {"/", [](const Request&) { return StatusPage(); }},
+      {"/status.json", report},
+      {"/metrics", scrape},
+      {"/metrics/messages", ScrapeMessages},
+      {"/healthz",
+       [threads](const Request&) { return CheckAll(threads, [](meta::Server&) { return std::string(); }); }},
+      {"/readyz", [threads](const Request&) { return CheckAll(threads, WhyNotReady); }}};
 }
 
 }  // namespace rangewell::monitor

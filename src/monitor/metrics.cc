@@ -79,6 +79,7 @@ prometheus::ClientMetric& Metrics::Add(const std::string& name, const std::strin
                                        Labels labels) {
   auto family = std::ranges::find(families_, prefix_ + name, &prometheus::MetricFamily::name);
   if (family == families_.end()) family = families_.insert(family, {prefix_ + name, help, type});
+  labels.insert(labels.end(), common_.begin(), common_.end());
   return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
 }
 

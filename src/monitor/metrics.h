@@ -41,6 +41,9 @@ class Metrics {
   // What this process's channels have carried, by direction and kind.
   void Messages();
 
+  // Of every series that is added from now on.
+  void SetCommonLabels(Labels labels) { common_ = std::move(labels); }
+
   Response Render() const;
 
  private:
@@ -49,6 +52,7 @@ class Metrics {
                                 Labels labels);
 
   std::string prefix_ = "rangewell_";
+  Labels common_;
   std::vector<prometheus::MetricFamily> families_;
 };
 

@@ -16,7 +16,12 @@ namespace rangewell::monitor {
 // `loops` are those that the node was started on. Visitors' tokens are checked against `credentials`.
 Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::CredentialsPtr credentials);
 
-// Also has the status page, at /.
-Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials);
+struct MetaThread {
+  meta::Server* server = nullptr;
+  io::Loop* loop = nullptr;
+};
+
+// Also has the status page, at /, which is the first thread's.
+Site MetaSite(const std::vector<MetaThread>& threads, access::CredentialsPtr credentials);
 
 }  // namespace rangewell::monitor

@@ -11,15 +11,18 @@ constexpr uint64_t kSeedsTried = 256;
 
 uint64_t Score(uint64_t seed, uint32_t shard) { return Scramble(seed + shard); }
 
-// Of the members other than `owner`, if that is given. Those in other domains than its go first.
+// Of the members other than `owner`, if that is given. Those in other domains than its go first, and its
+// fellow threads last.
 const Member* HighestFor(const PoolMap& map, uint32_t shard, const Member* owner, bool even_cut_off,
                          const Member* except = nullptr) {
   const Member* best = nullptr;
-  std::pair<bool, uint64_t> best_rank;
+  std::tuple<bool, bool, uint64_t> best_rank;
   for (const Member& member : map.members()) {
     if (member.leaving() || (member.cut_off() && !even_cut_off) || &member == owner || &member == except)
       continue;
-    const std::pair rank(owner != nullptr && member.domain() != owner->domain(), Score(member.seed(), shard));
+    const bool fellow = owner != nullptr && owner->process() != 0 && member.process() == owner->process();
+    const std::tuple rank(!fellow, owner != nullptr && member.domain() != owner->domain(),
+                          Score(member.seed(), shard));
     if (best == nullptr || rank > best_rank) {
       best = &member;
       best_rank = rank;

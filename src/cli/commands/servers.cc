@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/ids.h"
+#include "base/values.h"
 #include "cli/commands.h"
 #include "cli/pool_id.h"
 #include "cli/settings/addresses.h"
@@ -180,6 +181,31 @@ int AwaitStop(node::Node& node, const StopSignals& stop, bool warms) {
   }
 }
 
+// An address that is empty, or that asks for any port, stays as it is.
+Status AddToPort(std::string& address, size_t more) {
+  if (address.empty() || more == 0) return {};
+  Result<HostAndPort> parsed = ParseListeningAddress(address);
+  if (!parsed.ok() || parsed->port == 0) return parsed.status();
+  if (parsed->port + more > UINT16_MAX)
+    return {Code::kInvalid, "too few ports follow that of " + address + " for so many --threads"};
+  parsed->port += more;
+  address = parsed->ToString();
+  return {};
+}
+
+// Says whether the ledger has recorded it for them all in time.
+bool LeaveTogether(const std::vector<monitor::MetaThread>& threads) {
+  const auto limit = std::chrono::steady_clock::now() + kHandoverLimit;
+  std::vector<std::future<void>> left;
+  for (const monitor::MetaThread& thread : threads) {
+    const auto done = std::make_shared<std::promise<void>>();
+    left.push_back(done->get_future());
+    thread.loop->Post([server = thread.server, done] { server->Leave([done] { done->set_value(); }); });
+  }
+  return std::ranges::all_of(
+      left, [&](const auto& one) { return one.wait_until(limit) == std::future_status::ready; });
+}
+
 }  // namespace
 
 Status RunNode(const NodeOptions& options) {
@@ -266,7 +292,7 @@ Status RunMeta(const MetaOptions& options) {
   const Result<uint64_t> pool_id = RequirePoolId(config.pool_id, 0, *config.credentials->keys());
   if (!pool_id.ok()) return pool_id.status();
   config.pool_id = *pool_id;
-  config.max_connections = sysconf(_SC_OPEN_MAX);
+  config.max_connections = sysconf(_SC_OPEN_MAX) / options.threads;
   access::KeySources for_ledger{.tls = options.ledger_tls, .for_etcd = true};
   if (for_ledger.tls.empty() && options.ledger.starts_with("etcd:")) {
     for_ledger.tls = options.server.tls;
@@ -280,25 +306,35 @@ Status RunMeta(const MetaOptions& options) {
     return tls && io::OwnCertificateHasExpired(*tls);
   };
 
-  io::LoopThreads threads(1, "meta");
-  io::Loop& loop = *threads.loops().front();
-  // The etcd member that takes a call has twice the work of the others, so the servers spread over them.
-  auto ledger =
-      ledger::Open(loop, options.ledger, ledger_keys->credentials(), /*first_member=*/loop.Random());
-  if (!ledger.ok()) return ledger.status();
-  auto server = meta::Server::Start(loop, **ledger, config);
-  if (!server.ok()) return server.status();
-  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, loop, config.credentials));
+  io::LoopThreads threads(options.threads, "meta");
+  if (options.threads > 1) config.process = threads.loops().front()->Random() | 1;
+  std::vector<std::unique_ptr<ledger::Ledger>> ledgers;
+  std::vector<std::unique_ptr<meta::Server>> servers;
+  std::vector<monitor::MetaThread> started;
+  for (io::Loop* loop : threads.loops()) {
+    meta::Config own = config;
+    for (std::string* address : {&own.listen, &own.advertise}) {
+      if (Status status = AddToPort(*address, started.size()); !status.ok()) return status;
+    }
+    // The etcd member that takes a call has twice the work of the others, so the servers spread over them.
+    auto ledger =
+        ledger::Open(*loop, options.ledger, ledger_keys->credentials(), /*first_member=*/loop->Random());
+    if (!ledger.ok()) return ledger.status();
+    auto server = meta::Server::Start(*loop, *ledgers.emplace_back(std::move(*ledger)), std::move(own));
+    if (!server.ok()) return server.status();
+    started.push_back({servers.emplace_back(std::move(*server)).get(), loop});
+  }
+  auto http = ServeHttp(options.server.http, monitor::MetaSite(started, config.credentials));
   if (!http.ok()) return http.status();
-  spdlog::info("meta server on {} with ledger {}, for the pool {}", (*server)->address(), options.ledger,
-               FormatPoolId(config.pool_id));
+  for (const auto& server : servers) {
+    spdlog::info("meta server on {} with ledger {}, for the pool {}", server->address(), options.ledger,
+                 FormatPoolId(config.pool_id));
+  }
   threads.Start();
   process->stop.Wait();
 
   ExitAfter(kExitLimit);
-  std::promise<void> left;
-  loop.Post([&] { (*server)->Leave([&] { left.set_value(); }); });
-  if (left.get_future().wait_for(kHandoverLimit) == std::future_status::ready) {
+  if (LeaveTogether(started)) {
     spdlog::info("this server has left the pool, and owns no shard");
   } else {
     spdlog::warn(

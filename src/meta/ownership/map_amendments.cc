@@ -134,6 +134,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_id(id_);
     member.set_address(address_);
     member.set_domain(domain_);
+    member.set_process(process_);
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
     next.mutable_settings();

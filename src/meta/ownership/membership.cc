@@ -38,6 +38,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
       pool_id_(config.pool_id),
       address_(config.advertise),
       domain_(config.domain.empty() ? std::string(HostOf(config.advertise)) : config.domain),
+      process_(config.process),
       certificate_expired_(config.certificate_expired),
       wishes_(WishesOf(config)),
       roster_(roster),

@@ -176,6 +176,7 @@ class Membership {
   const uint64_t pool_id_;
   const std::string address_;
   std::string domain_;
+  uint64_t process_;
   const std::function<bool()> certificate_expired_;
   const wire::PoolMap::Settings wishes_;
   Roster& roster_;

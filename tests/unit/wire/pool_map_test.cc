@@ -27,5 +27,25 @@ TEST(PoolMap, FourMembersShareTheShardsEvenlyWhateverTheirAddresses) {
   }
 }
 
+TEST(PoolMap, AShardsStandbyAndHeirAreInAnotherProcessThoughAllShareADomain) {
+  PoolMap map;
+  for (uint32_t shard = 0; shard < kShards; ++shard) map.add_shards();
+  for (int i = 0; i < 6; ++i) {
+    Join(map, "10.0.0.1:" + std::to_string(7400 + i));
+    map.mutable_members(i)->set_process(i < 4 ? 1 : 0);
+  }
+  for (Member& owner : *map.mutable_members()) {
+    for (uint32_t shard = 0; shard < kShards && owner.process() != 0; ++shard) {
+      if (PreferredFor(map, shard) != &owner) continue;
+      map.mutable_shards(static_cast<int>(shard))->set_owner(owner.id());
+      const Member* standby = StandbyOf(map, shard);
+      EXPECT_EQ(standby->process(), 0);
+      owner.set_leaving(true);
+      EXPECT_EQ(HeirOf(map, shard), standby);
+      owner.set_leaving(false);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace rangewell::wire
