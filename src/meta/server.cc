@@ -115,7 +115,7 @@ void Server::Close(uint64_t peer, const std::string& why) {
   nodes_->Closed(peer, why);
 }
 
-void Server::Send(uint64_t peer, uint64_t call, wire::Message message) {
+void Server::Send(uint64_t peer, uint64_t call, wire::Message& message) {
   auto found = peers_.find(peer);
   if (found == peers_.end()) return;
   message.set_id(call);
@@ -142,7 +142,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
   const std::string host = message.forwarded() ? "" : peers_.at(peer).host;
   switch (message.body_case()) {
     case wire::Message::kLookup:
-      return respond(Lookup(message.lookup(), host, message.forwarded() ? nullptr : channel));
+      return AnswerLookup(peer, message, host, message.forwarded() ? nullptr : channel);
     case wire::Message::kSpread:
       return Spread(message.spread(), host, respond);
     case wire::Message::kPlace:
@@ -205,11 +205,18 @@ void Server::Forward(uint64_t peer, const wire::Message& call, const Respond& re
                      });
 }
 
-// The manifests in the answer are charged to `reader`. Without one, the answer has none.
-wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& reader_host,
-                             wire::Channel* reader) {
-  wire::Message answer;
-  wire::Placements& placements = *answer.mutable_placements();
+void Server::AnswerLookup(uint64_t peer, const wire::Message& call, const std::string& reader_host,
+                          wire::Channel* reader) {
+  wire::Placements& placements = *lookup_answer_.mutable_placements();
+  placements.Clear();
+  const size_t manifest_bytes = Lookup(call.lookup(), reader_host, reader, placements);
+  Send(peer, call.id(), lookup_answer_);
+  if (manifest_bytes > wire::kLargeFrameBytes) lookup_answer_.Clear();
+}
+
+// The manifests in the answer are charged to `reader`. Without one, the answer has none. Gives their size.
+size_t Server::Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader,
+                      wire::Placements& placements) {
   const bool without_ledger = membership_->ledger_lost();
   size_t manifest_bytes = 0;
   for (const wire::Lookup::Key& wanted : lookup.keys()) {
@@ -231,7 +238,7 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
       reader = nullptr;
     }
   }
-  return answer;
+  return manifest_bytes;
 }
 
 void Server::Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond) {
@@ -239,7 +246,8 @@ void Server::Spread(const wire::Spread& spread, const std::string& reader_host, 
   lookup.add_keys()->set_key(spread.key());
   wire::SetVersion(lookup.mutable_keys(0)->mutable_known(), wire::VersionOf(spread.read().version()));
   auto answer = [this, lookup, reader_host, respond](const NodeInfo* assigned) {
-    wire::Message message = Lookup(lookup, reader_host, nullptr);
+    wire::Message message;
+    Lookup(lookup, reader_host, nullptr, *message.mutable_placements());
     wire::Placement& placement = *message.mutable_placements()->mutable_placements(0);
     if (assigned != nullptr &&
         wire::VersionOf(placement.version()) == wire::VersionOf(lookup.keys(0).known())) {

@@ -73,7 +73,8 @@ class Server {
   wire::Message NoLedger() const { return wire::ResponseMessage(wire::NO_LEDGER, membership_->WhyHalted()); }
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
-  void Send(uint64_t peer, uint64_t call, wire::Message message);
+  void Send(uint64_t peer, uint64_t call, wire::Message& message);
+  void Send(uint64_t peer, uint64_t call, wire::Message&& message) { Send(peer, call, message); }
   void Handle(uint64_t peer, wire::Request& request);
   void TakeAnnouncement(const wire::Message& message, const Respond& respond);
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
@@ -84,7 +85,10 @@ class Server {
   void CheckDrain(const wire::Drain& drain, const Respond& respond);
   wire::Message Drain(const wire::Drain& drain);
   void Forget(const wire::Forget& forget, const Respond& respond, Time asked);
-  wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader);
+  void AnswerLookup(uint64_t peer, const wire::Message& call, const std::string& reader_host,
+                    wire::Channel* reader);
+  size_t Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader,
+                wire::Placements& placements);
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 
   io::Loop& loop_;
@@ -96,6 +100,7 @@ class Server {
   std::map<uint64_t, Peer> peers_;
   uint64_t last_peer_ = 0;
   size_t inquiries_ = 0;
+  wire::Message lookup_answer_;  // The last, whose memory serves the next.
   std::unique_ptr<io::Timer> release_timer_ = loop_.NewTimer();
   uint64_t announced_generation_ = 0;
   std::vector<uint64_t> announced_members_;

@@ -135,7 +135,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_answer(wire::OK);
   placement.set_latest(services_.membership.confirmed() && catalog_.IsVouchedFor(entry));
   wire::SetVersion(placement.mutable_version(), entry.version);
-  placement.set_digest(entry.digest.str());
+  *placement.mutable_digest() = entry.digest.view();
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) AddOnce(*placement.mutable_holders(), holder->address());
   placement.set_holders_down(!holders.front()->up());

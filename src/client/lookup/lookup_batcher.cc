@@ -1,5 +1,7 @@
 #include "client/lookup/lookup_batcher.h"
 
+#include <ranges>
+
 #include "base/limits.h"
 
 namespace rangewell::client {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr Duration kShortestHedge = 20ms;
 constexpr Duration kLongestHedge = 150ms;
+constexpr size_t kBatchesKept = 8;
 
 // Stands in for what a server did not answer, or answered with something else. Unless denied, it says RETRY.
 wire::Placement NoPlacement(const wire::Caller& server, const wire::Message* answer) {
@@ -21,38 +24,43 @@ wire::Placement NoPlacement(const wire::Caller& server, const wire::Message* ans
 
 }  // namespace
 
-void LookupBatcher::Add(wire::Caller& server, wire::Lookup::Key key, Done done) {
-  std::vector<Batch>& batches = batches_[server.address()];
-  if (batches.empty() || batches.back().done.size() == kMaxKeysPerLookup) batches.emplace_back();
-  *batches.back().call.mutable_lookup()->add_keys() = std::move(key);
-  batches.back().done.push_back(std::move(done));
+wire::Lookup::Key& LookupBatcher::Add(wire::Caller& server, Done done) {
+  const auto latest_first = std::span(batches_).first(gathered_) | std::views::reverse;
+  const auto found = std::ranges::find(latest_first, &server, &Batch::server);
+  const bool has_room = found != latest_first.end() && found->done.size() < kMaxKeysPerLookup;
+  if (!has_room && gathered_++ == batches_.size()) batches_.emplace_back();
+  Batch& batch = has_room ? *found : batches_[gathered_ - 1];
+  batch.server = &server;
+  batch.done.push_back(std::move(done));
   if (!timer_->pending()) timer_->Set(loop_.Now(), [this] { Flush(); });
+  return *batch.call.mutable_lookup()->add_keys();
 }
 
 void LookupBatcher::Flush() {
   ++flushes_;
-  for (auto& [address, batches] : std::exchange(batches_, {})) {
-    wire::Caller& server = router_.CallerFor(address);
-    for (Batch& batch : batches) {
-      tallies_.Add(&Counters::lookups, batch.done.size());
-      auto answered = [this, &server, sent = loop_.Now(),
-                       done = std::move(batch.done)](wire::Message* answer) {
-        bool whole =
-            answer != nullptr && answer->placements().placements_size() == static_cast<int>(done.size());
-        if (whole && loop_.Now() - sent < HedgeDelay()) hedges_.Earn();
-        if (whole) usual_wait_ += (std::min(loop_.Now() - sent, kLongestHedge) - usual_wait_) / 16;
-        for (size_t i = 0; i < done.size(); ++i) {
-          if (whole) {
-            done[i](*answer->mutable_placements()->mutable_placements(static_cast<int>(i)));
-          } else {
-            wire::Placement none = NoPlacement(server, answer);
-            done[i](none);
-          }
+  for (Batch& batch : std::span(batches_).first(std::exchange(gathered_, 0))) {
+    wire::Caller& server = *batch.server;
+    tallies_.Add(&Counters::lookups, batch.done.size());
+    auto answered = [this, &server, sent = loop_.Now(),
+                     done = std::exchange(batch.done, {})](wire::Message* answer) {
+      bool whole =
+          answer != nullptr && answer->placements().placements_size() == static_cast<int>(done.size());
+      if (whole && loop_.Now() - sent < HedgeDelay()) hedges_.Earn();
+      if (whole) usual_wait_ += (std::min(loop_.Now() - sent, kLongestHedge) - usual_wait_) / 16;
+      for (size_t i = 0; i < done.size(); ++i) {
+        if (whole) {
+          done[i](*answer->mutable_placements()->mutable_placements(static_cast<int>(i)));
+        } else {
+          wire::Placement none = NoPlacement(server, answer);
+          done[i](none);
         }
-      };
-      router_.Call(server, batch.call, kTimeout, std::move(answered));
-    }
+      }
+    };
+    router_.Call(server, batch.call, kTimeout, std::move(answered));
+    batch.call.clear_forward_to();
+    batch.call.mutable_lookup()->clear_keys();
   }
+  batches_.resize(std::min(batches_.size(), kBatchesKept));
 }
 
 Duration LookupBatcher::HedgeDelay() const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/hedge_budget.h"
+#include "base/recycling.h"
 #include "client/lookup/router.h"
 #include "client/runtime/tallies.h"
 
@@ -19,7 +20,8 @@ class LookupBatcher {
   LookupBatcher(io::Loop& loop, Router& router, Tallies& tallies)
       : loop_(loop), router_(router), tallies_(tallies), timer_(loop.NewTimer()) {}
 
-  void Add(wire::Caller& server, wire::Lookup::Key key, Done done);
+  // The caller fills the result in at once.
+  wire::Lookup::Key& Add(wire::Caller& server, Done done);
 
   // Rises whenever lookups are sent.
   uint64_t flushes() const { return flushes_; }
@@ -33,8 +35,9 @@ class LookupBatcher {
 
  private:
   struct Batch {
+    wire::Caller* server = nullptr;
     wire::Message call;
-    std::vector<Done> done;
+    RecycledVector<Done> done;
   };
 
   void Flush();
@@ -42,7 +45,9 @@ class LookupBatcher {
   io::Loop& loop_;
   Router& router_;
   Tallies& tallies_;
-  std::map<std::string, std::vector<Batch>> batches_;  // By server.
+  // Those beyond the `gathered_` are kept for the memory of their messages.
+  std::vector<Batch> batches_;
+  size_t gathered_ = 0;
   uint64_t flushes_ = 0;
   Duration usual_wait_{};
   HedgeBudget hedges_;

@@ -176,18 +176,17 @@ void Resolver::GiveUpIfAllSilent(Entry& entry) {
 
 void Resolver::Ask(Entry& entry, wire::Caller& server, bool awaited) {
   auto& [key, search] = entry;
-  wire::Lookup::Key wanted;
-  wanted.set_key(key);
-  if (search.known) wire::SetVersion(wanted.mutable_known(), search.known->version);
   search.unanswered += awaited ? 1 : 0;
   Searches& searches = SearchesFor(search.fail_fast);
-  batcher_.Add(server, std::move(wanted),
-               [this, &searches, key = key, round = search.round, &server, awaited](wire::Placement& answer) {
-                 auto found = searches.find(key);
-                 if (found == searches.end() || found->second.round != round) return;
-                 found->second.unanswered -= awaited ? 1 : 0;
-                 if (awaited || answer.answer() == wire::OK) Answered(*found, server, answer);
-               });
+  wire::Lookup::Key& wanted = batcher_.Add(
+      server, [this, &searches, key = key, round = search.round, &server, awaited](wire::Placement& answer) {
+        auto found = searches.find(key);
+        if (found == searches.end() || found->second.round != round) return;
+        found->second.unanswered -= awaited ? 1 : 0;
+        if (awaited || answer.answer() == wire::OK) Answered(*found, server, answer);
+      });
+  wanted.set_key(key);
+  if (search.known) wire::SetVersion(wanted.mutable_known(), search.known->version);
 }
 
 void Resolver::AskStandby(Entry& entry) {

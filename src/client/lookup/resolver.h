@@ -57,7 +57,7 @@ class Resolver {
   // Those who fail fast share another, so that they never wait out the pauses between its rounds.
   struct Search {
     bool fail_fast = false;
-    std::vector<Waiter> waiters;
+    RecycledVector<Waiter> waiters;
     PlacementPtr known;
     uint64_t round = 0;
     uint64_t flushes_before = 0;
@@ -76,7 +76,8 @@ class Resolver {
     std::unique_ptr<io::Timer> timer;
     std::unique_ptr<transfer::ManifestSearch> manifest_search;
   };
-  using Searches = std::unordered_map<std::string, Search>;
+  using Searches = std::unordered_map<std::string, Search, std::hash<std::string>, std::equal_to<>,
+                                      RecyclingAllocator<std::pair<const std::string, Search>>>;
   using Entry = Searches::value_type;
 
   Searches& SearchesFor(bool fail_fast) { return fail_fast ? fail_fast_searches_ : searches_; }

@@ -323,6 +323,7 @@ bool Catalog::IsVouchedFor(const Entry& entry) const {
 
 std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
   std::vector<NodeInfo*> holders;
+  holders.reserve(entry.copies.size());
   for (bool need_up : {true, false}) {
     for (const Copy& copy : entry.copies) {
       NodeInfo& node = services_.roster[copy.node];

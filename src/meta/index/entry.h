@@ -64,9 +64,8 @@ class Digest {
     digest.copy(bytes_.data(), bytes_.size());
     return *this;
   }
-  bool operator==(std::string_view digest) const {
-    return digest == std::string_view(bytes_.data(), bytes_.size());
-  }
+  bool operator==(std::string_view digest) const { return digest == view(); }
+  std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
   std::string str() const { return {bytes_.data(), bytes_.size()}; }
 
  private:
