@@ -338,7 +338,7 @@ A server sends to many nodes 32 at a time (`meta/fanout.h`). On four shared core
 **So step 5 is what is left of the idle cost, and it was not built.** With 2,000 nodes and 16 servers it could save up to three of four cores. But an owner's heartbeat each second also carries its claim, its clock for expiry, the node's room for placement,
 the uses of other holders, and the sync that quotas and labels go by. Each has a documented time that would have to change.
 
-**Turns for nodes' streams were built, and are not in the product.** In a takeover every node answers at once, and a lookup waits behind them all. [The patch](membership-turns.patch) reads those streams in slices, through a `FairQueue`, and makes prompting a node cheaper.
+**Turns for nodes' streams were built, and left out until [a later form](the-lookups-tail.md).** In a takeover every node answers at once, and a lookup waits behind them all. [The patch](membership-turns.patch) reads those streams in slices, through a `FairQueue`, and makes prompting a node cheaper.
 With 2,000 nodes and 3 servers, on four shared cores and in one run each, the loops' turns of over 5 ms after a server's death fell from 17 to 3. The longest stat of the four best of nine keys fell from 17 to 21 ms to 6 to 10, but that of the worst rose from 196 to 346.
 The longest turn stayed at 27 ms, just after ten shards were taken over, so no callback is yet held to a millisecond there. At rest hardly any turn took over 1 ms, and none over 4 ms when 20 nodes died.
 It passed the tests on real processes, but it changes how a server shares its time under overload, and had no run on the quiet machine. Try `overload --puts` and `fleet` first.
