@@ -19,6 +19,7 @@
 #include <string_view>
 #include <vector>
 
+#include "rangewell/keeping.h"
 #include "rangewell/status.h"
 #include "rangewell/types.h"
 #include "rangewell/view.h"
@@ -113,6 +114,31 @@ class Client {
   Result<uint64_t> Clear(ClearOptions options = {});
   void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done);
   void ClearAsync(ClearOptions options, const std::stop_token& stop, Done<Result<uint64_t>> done);
+  // The same for the objects whose keys begin with `prefix`, which has 1 to 256 bytes.
+  Result<uint64_t> ClearPrefix(std::string_view prefix, ClearOptions options = {});
+  void ClearPrefixAsync(std::string_view prefix, ClearOptions options, const std::stop_token& stop,
+                        Done<Result<uint64_t>> done);
+
+  // These three give each key its own outcome, in order. If the input is malformed, all are kInvalid and
+  // nothing is changed.
+  //
+  // Where each object is, or else why it is gone. It asks the holders, and is no use of the object.
+  std::vector<Result<Explanation>> Explain(std::vector<std::string> keys,
+                                           Duration timeout = std::chrono::seconds(5));
+  void ExplainAsync(std::vector<std::string> keys, Duration timeout, const std::stop_token& stop,
+                    Done<std::vector<Result<Explanation>>> done);
+  // Keeps objects in memory for at least `duration`, of up to 30 days. It shortens no pin, but 0 ends one. A
+  // key is kBusy if its namespace's budget for pins is used up. A remove or a ttl still ends the object.
+  std::vector<Result<bool>> Pin(std::vector<std::string> keys, Duration duration,
+                                Duration timeout = std::chrono::seconds(15));
+  void PinAsync(std::vector<std::string> keys, Duration duration, Duration timeout,
+                const std::stop_token& stop, Done<std::vector<Result<bool>>> done);
+  // Brings objects from their holders' disks into memory, and counts as a use. It evicts nothing, so a key is
+  // kBusy if there is no other way to make room.
+  std::vector<Result<bool>> Prefetch(std::vector<std::string> keys,
+                                     Duration timeout = std::chrono::seconds(30));
+  void PrefetchAsync(std::vector<std::string> keys, Duration timeout, const std::stop_token& stop,
+                     Done<std::vector<Result<bool>>> done);
 
   // Counts up to 4,096 objects as just used, without reading them. They are taken to be a chain in which each
   // is useless without those before it, so the earlier ones are kept longer. It returns at once, ignores

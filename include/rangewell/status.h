@@ -21,18 +21,33 @@ enum class Code {
 
 std::string_view ToString(Code code);
 
+// Why an object is a miss.
+enum class MissReason {
+  kUnknown,   // It was never stored, or the pool no longer knows what became of it.
+  kEvicted,   // For room, or for a quota.
+  kExpired,   // Its ttl has passed.
+  kRemoved,   // By a remove or a clear.
+  kNodeLost,  // A node that should have it has failed, is away, or has found its replica damaged.
+};
+
+std::string_view ToString(MissReason reason);
+
 class [[nodiscard]] Status {
  public:
   Status() = default;
   Status(Code code, std::string message) : code_(code), message_(std::move(message)) {}
+  Status(MissReason reason, std::string message)
+      : code_(Code::kMiss), miss_reason_(reason), message_(std::move(message)) {}
 
   bool ok() const { return code_ == Code::kOk; }
   Code code() const { return code_; }
+  MissReason miss_reason() const { return miss_reason_; }  // For kMiss.
   const std::string& message() const { return message_; }
   std::string ToString() const;
 
  private:
   Code code_ = Code::kOk;
+  MissReason miss_reason_ = MissReason::kUnknown;
   std::string message_;
 };
 

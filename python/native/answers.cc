@@ -4,6 +4,7 @@
 #include <nanobind/stl/vector.h>
 
 #include "base/limits.h"
+#include "base/time.h"
 
 namespace rangewell::python {
 namespace {
@@ -12,6 +13,33 @@ namespace {
 constexpr size_t kWorkAtATime = 4 * kMiB;
 constexpr size_t kWorkPerObject = 4 * kKiB;
 constexpr size_t kWorkPerRepeat = 256;
+
+nb::object ToPython(bool yes) { return nb::bool_(yes); }
+
+nb::object ToPython(const Explanation& found) {
+  const auto seconds = [](std::optional<Duration> span) {
+    return span ? nb::cast(Seconds(*span)) : nb::none();
+  };
+  nb::dict tiers;
+  Duration pinned_for{};
+  for (const Explanation::Holder& holder : found.holders) {
+    tiers[nb::cast(holder.address)] = std::string(ToString(holder.tier));
+    pinned_for = std::max(pinned_for, holder.pinned_for);
+  }
+  const nb::object reason = found.present ? nb::none() : nb::cast(std::string(ToString(found.reason)));
+  return Classes::Get().explanation(found.present, found.size, tiers, Seconds(pinned_for), seconds(found.ttl),
+                                    reason, seconds(found.gone_for));
+}
+
+template <typename T>
+nb::object EachToPython(const std::vector<Result<T>>& results) {
+  nb::list outcomes;
+  for (const Result<T>& result : results) {
+    if (result.status().code() == Code::kInvalid) return ToException(result.status());
+    outcomes.append(result.ok() ? ToPython(*result) : ToException(result.status()));
+  }
+  return outcomes;
+}
 
 }  // namespace
 
@@ -39,5 +67,9 @@ nb::object Answers::TakeSome() {
   }
   return nb::make_tuple(answers, results_.size() - taken_);
 }
+
+nb::object ToOutcomes(const std::vector<Result<bool>>& results) { return EachToPython(results); }
+
+nb::object ToOutcomes(const std::vector<Result<Explanation>>& results) { return EachToPython(results); }
 
 }  // namespace rangewell::python

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "interpreter.h"
-#include "rangewell/types.h"
+#include "rangewell/keeping.h"
 
 namespace rangewell::python {
 
@@ -19,5 +19,9 @@ class Answers {
   std::vector<Result<ObjectInfo>> results_;
   size_t taken_ = 0;
 };
+
+// An outcome for each key, or else a ValueError if the call was not valid.
+nb::object ToOutcomes(const std::vector<Result<bool>>& results);
+nb::object ToOutcomes(const std::vector<Result<Explanation>>& results);
 
 }  // namespace rangewell::python

@@ -118,6 +118,27 @@ std::optional<Duration> ToTtl(nb::handle seconds) {
   return std::max<Duration>(FromSeconds(value), 1ns);
 }
 
+Duration ToPinTime(nb::handle seconds) {
+  const double value = PyBool_Check(seconds.ptr()) ? -1 : PyFloat_AsDouble(seconds.ptr());
+  if (!(value >= 0 && value <= Seconds(kMaxPin))) {
+    PyErr_Clear();
+    RaiseInvalid("a pin lasts for 0 seconds to " + std::to_string(kMaxPin.count()) + " days, not " +
+                 nb::repr(seconds).c_str());
+  }
+  return value > 0 ? std::max<Duration>(FromSeconds(value), 1ns) : 0s;
+}
+
+std::vector<std::string> ToKeys(nb::handle keys, Pace& pace) {
+  if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
+  if (pace.WillIterate(keys) > kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
+  std::vector<std::string> names;
+  for (const nb::handle key : keys) {
+    if (names.size() == kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
+    names.push_back(ToKey(key, pace));
+  }
+  return names;
+}
+
 std::optional<Version> ToVersion(nb::handle version) {
   if (version.is_none()) return std::nullopt;
   const auto parsed = nb::isinstance<nb::str>(version) ? Version::Parse(ToKey(version)) : std::nullopt;

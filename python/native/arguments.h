@@ -17,6 +17,8 @@ uint32_t ToReplicas(nb::handle replicas);
 std::optional<uint64_t> ToQuota(nb::handle size);
 Duration ToTimeout(nb::handle seconds);
 std::optional<Duration> ToTtl(nb::handle seconds);
+Duration ToPinTime(nb::handle seconds);
+std::vector<std::string> ToKeys(nb::handle keys, Pace& pace);
 std::optional<Version> ToVersion(nb::handle version);
 std::vector<Range> ToRanges(nb::handle ranges, Pace& pace);
 std::string ToKey(nb::handle key, Pace& pace);  // For one of many.

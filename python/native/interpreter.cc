@@ -63,8 +63,9 @@ const Classes& Classes::Get() {
   static const Classes classes = [] {
     const nb::module_ types = nb::module_::import_("rangewell._types");
     const auto keep = [&](const char* name) { return nb::object(types.attr(name)).release(); };
-    return Classes{keep("ObjectInfo"), keep("Pieces"), keep("Strided"), keep("give_way"),
-                   nb::module_::import_("rangewell._errors").release()};
+    return Classes{keep("ObjectInfo"), keep("Explanation"),
+                   keep("Pieces"),     keep("Strided"),
+                   keep("give_way"),   nb::module_::import_("rangewell._errors").release()};
   }();
   return classes;
 }
@@ -76,7 +77,12 @@ nb::object ToException(const Status& status) {
   if (status.code() == Code::kInvalid) return nb::handle(PyExc_ValueError)(message);
   std::string name(ToString(status.code()));
   name[0] = static_cast<char>(std::toupper(name[0]));
-  return ErrorClass(name.c_str())(message);
+  nb::object exception = ErrorClass(name.c_str())(message);
+  if (status.miss_reason() != MissReason::kUnknown) {
+    const std::string_view reason = ToString(status.miss_reason());
+    exception.attr("reason") = nb::str(reason.data(), reason.size());
+  }
+  return exception;
 }
 
 void RaiseClosed() {

@@ -36,7 +36,7 @@ struct Classes {
   // The module calls this as it is imported. An import may give up the GIL, and a second thread that then
   // waited for a static's initialiser would never give it back.
   static const Classes& Get();
-  nb::handle object_info, pieces, strided, give_way, errors;
+  nb::handle object_info, explanation, pieces, strided, give_way, errors;
 };
 
 // A subclass of rangewell.Error, or ValueError for bad input.

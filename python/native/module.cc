@@ -313,14 +313,8 @@ class Caller {
 
   std::unique_ptr<Call> Stat(nb::handle keys, bool cached, bool accept_expired, bool fail_fast,
                              nb::handle timeout, bool large) {
-    if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
-      if (pace.WillIterate(keys) > kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
-      std::vector<std::string> names;
-      for (const nb::handle key : keys) {
-        if (names.size() == kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
-        names.push_back(ToKey(key, pace));
-      }
+      std::vector<std::string> names = ToKeys(keys, pace);
       const StatOptions options{pace.time_left(), cached, accept_expired, fail_fast};
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         client.StatAsync(std::move(names), options, [mailbox](std::vector<Result<ObjectInfo>> results) {
@@ -360,13 +354,30 @@ class Caller {
     return call;
   }
 
-  std::unique_ptr<Call> Clear(nb::handle timeout) {
+  std::unique_ptr<Call> Clear(nb::handle prefix, nb::handle timeout) {
+    const std::string only = prefix.is_none() ? "" : ToKey(prefix);
     const Duration limit = ToTimeout(timeout);
     return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
-      client.ClearAsync(
-          {limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }}, stop,
-          DeliverTo<Result<uint64_t>>(mailbox));
+      const ClearOptions options{
+          limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }};
+      const auto done = DeliverTo<Result<uint64_t>>(mailbox);
+      prefix.is_none() ? client.ClearAsync(options, stop, done)
+                       : client.ClearPrefixAsync(only, options, stop, done);
     });
+  }
+
+  std::unique_ptr<Call> Explain(nb::handle keys, nb::handle timeout) {
+    return AboutKeys(keys, timeout, std::mem_fn(&Client::ExplainAsync));
+  }
+
+  std::unique_ptr<Call> Pin(nb::handle keys, nb::handle seconds, nb::handle timeout) {
+    return AboutKeys(keys, timeout, [span = ToPinTime(seconds)](Client& client, auto names, auto... rest) {
+      client.PinAsync(std::move(names), span, std::move(rest)...);
+    });
+  }
+
+  std::unique_ptr<Call> Prefetch(nb::handle keys, nb::handle timeout) {
+    return AboutKeys(keys, timeout, std::mem_fn(&Client::PrefetchAsync));
   }
 
   std::unique_ptr<Call> Drain(const std::string& node, nb::handle timeout, bool cancel) {
@@ -397,6 +408,18 @@ class Caller {
     call->set_interruptible();
     issue(*client, changes->get_token(), call->Start());
     return call;
+  }
+
+  template <typename Issue>
+  std::unique_ptr<Call> AboutKeys(nb::handle keys, nb::handle timeout, Issue issue) {
+    const Duration limit = ToTimeout(timeout);
+    Pace pace(kMaxCallTime, /*large=*/true);
+    std::vector<std::string> names = ToKeys(keys, pace);
+    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
+      issue(client, std::move(names), limit, stop, [mailbox](auto results) {
+        mailbox->Finish([results = std::move(results)] { return ToOutcomes(results); });
+      });
+    });
   }
 
   std::shared_ptr<Scope::Calls> Calls() const {
@@ -489,7 +512,10 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("stat", &Caller::Stat, any, flag, flag, flag, any, flag)
       .def("view", &Caller::OpenView, any, any, any, flag, flag, any, flag)
       .def("list_keys", &Caller::List, any, any, any)
-      .def("clear", &Caller::Clear, any)
+      .def("clear", &Caller::Clear, any, any)
+      .def("explain", &Caller::Explain, any, any)
+      .def("pin", &Caller::Pin, any, any, any)
+      .def("prefetch", &Caller::Prefetch, any, any)
       .def("set_quota", &Caller::SetQuota, nb::arg(), any, any)
       .def("drain", &Caller::Drain, nb::arg(), any, flag)
       .def("remove", &Caller::Remove, any, any);

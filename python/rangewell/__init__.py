@@ -6,7 +6,18 @@ Start with `connect`, or with `connect_async` under asyncio.
 from rangewell._async_pool import AsyncPool, connect_async
 from rangewell._errors import Busy, Corrupt, Denied, Error, Miss, Timeout, Unavailable
 from rangewell._pool import Pool, connect
-from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Pieces, Ranges, Strided, strided
+from rangewell._types import (
+    Buffers,
+    Explanation,
+    Key,
+    ObjectInfo,
+    ObjectPut,
+    ObjectRead,
+    Pieces,
+    Ranges,
+    Strided,
+    strided,
+)
 from rangewell._view import Span, View
 
 __all__ = [
@@ -16,6 +27,7 @@ __all__ = [
     "Corrupt",
     "Denied",
     "Error",
+    "Explanation",
     "Key",
     "Miss",
     "ObjectInfo",

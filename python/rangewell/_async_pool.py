@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from concurrent.futures import Future
 from typing import Any, Concatenate
 
-from rangewell import _device, _native, _operations
+from rangewell import _device, _keeping, _native, _operations
 from rangewell._operations import LargeStart, Operation, P, Start, T, Wait
 from rangewell._pool import Pool, connect
 from rangewell._types import Key
@@ -97,6 +97,10 @@ class AsyncPool:
     remove = _awaitable(_operations.remove)
     contains = _awaitable(_operations.contains)
     clear = _awaitable(_operations.clear)
+    explain = _awaitable(_keeping.explain)
+    explain_many = _awaitable(_keeping.explain_many)
+    pin = _awaitable(_keeping.pin)
+    prefetch = _awaitable(_keeping.prefetch)
     drain = _awaitable(_operations.drain)
     cancel_drain = _awaitable(_operations.cancel_drain)
     set_quota = _awaitable(_operations.set_quota)

@@ -11,6 +11,9 @@ class Error(Exception):
 class Miss(Error):
     """The pool does not hold the object, or not the version asked for. Recompute it."""
 
+    reason: str = "unknown"
+    """Is "evicted", "expired", "removed" or "node_lost". It is "unknown" too if it was never stored."""
+
 
 class Busy(Error):
     """Refused at once because of load. Nothing changed."""

@@ -405,17 +405,21 @@ def list_keys(
 
 
 def clear(
-    client: _native.Caller, *, timeout: float = 600.0, on_progress: Callable[[int], object] | None = None
+    client: _native.Caller,
+    *,
+    prefix: Key | None = None,
+    timeout: float = 600.0,
+    on_progress: Callable[[int], object] | None = None,
 ) -> Operation[int]:
-    """Removes every object of this connection's namespace, and says how many.
+    """Removes every object of this connection's namespace, or those with `prefix`, and says how many.
 
-    Once it has returned, nothing that was put before the call can be read. Puts may go on meanwhile. It waits
+    Once it has returned, none that was put before the call can be read. Puts may go on meanwhile. It waits
     for a silent holder as `remove` does. `on_progress(n)` says that n objects have been removed so far.
 
     After a failure, any of the objects may be gone, or go later: call it again. Ctrl-C and a cancellation
     are such failures. No put that begins afterwards is harmed.
     """
-    call = client.clear(timeout)
+    call = client.clear(prefix, timeout)
     # Python looks for Ctrl-C whenever there is progress to report.
     yield Wait(call, on_progress=_for_one_object(on_progress or (lambda _count: None)))
     return call.result()

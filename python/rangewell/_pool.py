@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Concatenate
 
-from rangewell import _native, _operations
+from rangewell import _keeping, _native, _operations
 from rangewell._errors import Unavailable
 from rangewell._operations import LargeStart, Operation, P, Start, T
 from rangewell._types import Key
@@ -121,6 +121,10 @@ class Pool:
     remove = _blocking(_operations.remove)
     contains = _blocking(_operations.contains)
     clear = _blocking(_operations.clear)
+    explain = _blocking(_keeping.explain)
+    explain_many = _blocking(_keeping.explain_many)
+    pin = _blocking(_keeping.pin)
+    prefetch = _blocking(_keeping.prefetch)
     drain = _blocking(_operations.drain)
     cancel_drain = _blocking(_operations.cancel_drain)
     set_quota = _blocking(_operations.set_quota)

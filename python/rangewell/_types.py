@@ -72,5 +72,22 @@ class ObjectInfo:
     attributes: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class Explanation:
+    """Where an object is, or else why it is gone."""
+
+    present: bool
+    size: int
+    tiers: dict[str, str]
+    """For each holder's address: "memory", "disk", or "unknown" if that node did not say in time."""
+    pinned_for: float
+    """The seconds that are left of its pin, or 0."""
+    ttl: float | None
+    reason: str | None
+    """As in `Miss`. None if it is present."""
+    gone_for: float | None
+    """For how many seconds, if that is known."""
+
+
 def give_way() -> None:
     """Called during long native work, since entering a function is when Python lets another thread run."""

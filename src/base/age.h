@@ -11,6 +11,7 @@ struct Age {
   Duration unused_for{};
   uint32_t followers = 0;  // How many objects come after it in a chain.
   bool being_read = false;
+  Duration pinned_for{};  // By a client.
 };
 
 }  // namespace rangewell

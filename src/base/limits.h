@@ -24,6 +24,8 @@ inline constexpr uint32_t kMaxShards = 4096;
 inline constexpr size_t kMaxNodes = 65536;
 inline constexpr size_t kMaxAddressBytes = 300;
 inline constexpr std::chrono::days kMaxTtl{3650};
+inline constexpr std::chrono::days kMaxPin{30};
+inline constexpr size_t kMaxClearedPrefixBytes = 256;  // Each length in a log costs inventories a hash.
 inline constexpr size_t kMaxQuotas = 1000;
 inline constexpr uint64_t kMinQuota = 4 * kKiB;  // Less is probably a size without its unit.
 
@@ -38,6 +40,7 @@ inline constexpr size_t kMaxKeysPerTouch = 4096;
 inline constexpr size_t kMaxKeysPerLookup = 256;
 inline constexpr size_t kMaxItemsPerReport = 4096;  // From a node to a meta server.
 inline constexpr size_t kMaxSparesPerQuestion = 1024;
+inline constexpr size_t kMaxMovesPerStep = 256;  // Of a resize.
 inline constexpr uint64_t kMaxWriteStep = 512 * kKiB;
 // An object whose bytes and attributes come to no more than this travels in one message, with others like it.
 inline constexpr size_t kMaxSmallObjectBytes = 16 * kKiB;

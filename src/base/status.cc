@@ -1,5 +1,7 @@
 #include "rangewell/status.h"
 
+#include "rangewell/keeping.h"
+
 namespace rangewell {
 
 std::string_view ToString(Code code) {
@@ -22,6 +24,26 @@ std::string_view ToString(Code code) {
       return "invalid";
   }
   return "unknown";
+}
+
+std::string_view ToString(MissReason reason) {
+  switch (reason) {
+    case MissReason::kUnknown:
+      break;
+    case MissReason::kEvicted:
+      return "evicted";
+    case MissReason::kExpired:
+      return "expired";
+    case MissReason::kRemoved:
+      return "removed";
+    case MissReason::kNodeLost:
+      return "node_lost";
+  }
+  return "unknown";
+}
+
+std::string_view ToString(Tier tier) {
+  return tier == Tier::kMemory ? "memory" : tier == Tier::kDisk ? "disk" : "unknown";
 }
 
 std::string Status::ToString() const {

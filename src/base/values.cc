@@ -75,6 +75,13 @@ Result<std::string> ParseDomain(std::string_view text) {
   return NotA("a failure domain", text, "use only ASCII, with no stray quote");
 }
 
+Status CheckClearedPrefix(std::string_view prefix) {
+  if (!prefix.empty() && prefix.size() <= kMaxClearedPrefixBytes) return {};
+  return {Code::kInvalid,
+          fmt::format("a prefix to clear has 1 to {} bytes. To clear the whole namespace, give none",
+                      kMaxClearedPrefixBytes)};
+}
+
 Status CheckNamespace(std::string_view name) {
   if (Unwrapped(name) != name)
     return {Code::kInvalid,

@@ -22,6 +22,8 @@ Result<std::string> ParseDomain(std::string_view text);
 // A namespace is refused and not tidied, since that could merge two tenants.
 Status CheckNamespace(std::string_view name);
 Status CheckQuota(std::string_view name_space, std::optional<uint64_t> bytes);
+// An empty one is more likely a mistake than a wish to lose everything.
+Status CheckClearedPrefix(std::string_view prefix);
 
 struct HostAndPort {
   std::string host;  // Without brackets.

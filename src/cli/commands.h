@@ -205,10 +205,22 @@ Status Remove(const PoolOptions& pool, const std::string& key);
 Status List(const PoolOptions& pool, const std::string& prefix, bool json);
 
 struct ClearCommand {
+  std::optional<std::string> prefix;
   bool yes = false;
   double timeout = 600;
 };
 Status Clear(const PoolOptions& pool, const ClearCommand& command);
+
+// keeping.cc
+
+Status Explain(const PoolOptions& pool, const std::string& key, bool json);
+
+struct KeepCommand {
+  std::vector<std::string> keys;
+  double seconds = 0;  // For a pin.
+};
+Status Pin(const PoolOptions& pool, const KeepCommand& command);
+Status Prefetch(const PoolOptions& pool, const KeepCommand& command);
 
 // status.cc
 

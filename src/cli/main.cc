@@ -230,13 +230,34 @@ class CommandLine {
     ls->add_option("PREFIX", key_, "Only the keys that begin with this");
     ls->add_flag("--json", json_, "Print JSON, with each object's size and the seconds until it expires");
 
-    CLI::App* clear =
-        add("clear", "Remove every object of a namespace", [this] { return Clear(pool_, clear_); });
+    CLI::App* clear = add("clear", "Remove every object of a namespace, or those with a prefix",
+                          [this] { return Clear(pool_, clear_); });
     for (const char* replaced : {"--namespace", "--timeout"})
       clear->remove_option(clear->get_option(replaced));
     clear->add_option("NAMESPACE", pool_.name_space)->required()->default_str("");
+    clear
+        ->add_option_function<std::string>(
+            "--prefix", [this](const std::string& prefix) { clear_.prefix = prefix; },
+            "Only the objects whose keys begin with this")
+        ->type_name("PREFIX");
     clear->add_flag("--yes", clear_.yes, "Do not ask for confirmation");
     clear->add_option("--timeout", clear_.timeout, "Seconds to wait at most")->transform(kSeconds);
+
+    CLI::App* explain = add("explain", "Show where an object is and in which tier, or why it is gone",
+                            [this] { return Explain(pool_, key_, json_); });
+    explain->add_option("KEY", key_)->required();
+    explain->add_flag("--json", json_, "Print JSON");
+
+    CLI::App* pin = add("pin", "Keep objects in memory for a time", [this] { return Pin(pool_, keep_); });
+    pin->add_option("--for", keep_.seconds, "It shortens no pin, but 0 ends one")
+        ->required()
+        ->transform(Kind(ParseSeconds, 0, Seconds(kMaxPin)))
+        ->type_name("SECONDS")
+        ->default_str("");
+    CLI::App* prefetch =
+        add("prefetch", "Bring objects from disks into memory", [this] { return Prefetch(pool_, keep_); });
+    for (CLI::App* command : {pin, prefetch})
+      command->add_option("KEY", keep_.keys)->required()->default_str("");
 
     CLI::App* status = add("status", "Show the servers, tiers and namespaces",
                            [this] { return ShowStatus(pool_, json_, watch_); });
@@ -587,6 +608,7 @@ class CommandLine {
   PutCommand put_;
   ReadCommand read_;
   ClearCommand clear_;
+  KeepCommand keep_;
   TokenCommand token_;
   std::vector<std::string> hosts_ = {"127.0.0.1", "localhost"};
   std::string key_;

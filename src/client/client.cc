@@ -367,6 +367,49 @@ void Client::ClearAsync(ClearOptions options, const std::stop_token& stop, Done<
   impl_->engine.ClearAsync(std::move(options), std::move(done), stop);
 }
 
+Result<uint64_t> Client::ClearPrefix(std::string_view prefix, ClearOptions options) {
+  return Await<Result<uint64_t>>([&](auto done) { ClearPrefixAsync(prefix, std::move(options), {}, done); });
+}
+
+void Client::ClearPrefixAsync(std::string_view prefix, ClearOptions options, const std::stop_token& stop,
+                              Done<Result<uint64_t>> done) {
+  if (impl_->Refuses(done)) return;
+  impl_->engine.ClearPrefixAsync(prefix, std::move(options), std::move(done), stop);
+}
+
+std::vector<Result<Explanation>> Client::Explain(std::vector<std::string> keys, Duration timeout) {
+  return Await<std::vector<Result<Explanation>>>(
+      [&](auto done) { ExplainAsync(std::move(keys), timeout, {}, done); });
+}
+
+void Client::ExplainAsync(std::vector<std::string> keys, Duration timeout, const std::stop_token& stop,
+                          Done<std::vector<Result<Explanation>>> done) {
+  if (impl_->Refuses(done, keys.size())) return;
+  impl_->engine.ExplainAsync(std::move(keys), timeout, std::move(done), stop);
+}
+
+std::vector<Result<bool>> Client::Pin(std::vector<std::string> keys, Duration duration, Duration timeout) {
+  return Await<std::vector<Result<bool>>>(
+      [&](auto done) { PinAsync(std::move(keys), duration, timeout, {}, done); });
+}
+
+void Client::PinAsync(std::vector<std::string> keys, Duration duration, Duration timeout,
+                      const std::stop_token& stop, Done<std::vector<Result<bool>>> done) {
+  if (impl_->Refuses(done, keys.size())) return;
+  impl_->engine.PinAsync(std::move(keys), duration, timeout, std::move(done), stop);
+}
+
+std::vector<Result<bool>> Client::Prefetch(std::vector<std::string> keys, Duration timeout) {
+  return Await<std::vector<Result<bool>>>(
+      [&](auto done) { PrefetchAsync(std::move(keys), timeout, {}, done); });
+}
+
+void Client::PrefetchAsync(std::vector<std::string> keys, Duration timeout, const std::stop_token& stop,
+                           Done<std::vector<Result<bool>>> done) {
+  if (impl_->Refuses(done, keys.size())) return;
+  impl_->engine.PrefetchAsync(std::move(keys), timeout, std::move(done), stop);
+}
+
 Status Client::Touch(const std::vector<std::string>& chain) {
   if (Status status = impl_->CheckRunning(); !status.ok()) return status;
   return impl_->engine.Touch(chain);

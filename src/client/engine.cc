@@ -10,6 +10,7 @@
 #include "client/operations/drain_operation.h"
 #include "client/operations/forget_operation.h"
 #include "client/operations/namespace_operations.h"
+#include "client/operations/object_calls.h"
 #include "client/operations/put/put_many_operation.h"
 #include "client/operations/put/put_operation.h"
 #include "client/operations/quota_operation.h"
@@ -39,8 +40,8 @@ void Launch(Context& context, const CallPtr<T>& call, IoThread& io_thread, Make 
 
 // The same for a change, whose call `stop` ends. `make` is given that call.
 template <typename T, typename Make>
-void LaunchChange(Context& context, Time deadline, Status timed_out, const std::stop_token& stop,
-                  Engine::Done<T> done, Make make) {
+void LaunchChange(Context& context, Time deadline, std::type_identity_t<T> timed_out,
+                  const std::stop_token& stop, Engine::Done<T> done, Make make) {
   const auto on_stop = std::make_shared<std::optional<std::stop_callback<io::Callback>>>();
   const auto call = NewCall<T>(deadline, std::move(timed_out),
                                [on_stop, done = std::move(done)](T answer) { done(std::move(answer)); });
@@ -263,11 +264,71 @@ void Engine::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) 
 }
 
 void Engine::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done, const std::stop_token& stop) {
+  Clear("", std::move(options), std::move(done), stop);
+}
+
+void Engine::ClearPrefixAsync(std::string_view prefix, ClearOptions options, Done<Result<uint64_t>> done,
+                              const std::stop_token& stop) {
+  if (Status valid = CheckClearedPrefix(prefix); !valid.ok())
+    return Reject(std::move(valid), std::move(done));
+  Clear(prefix, std::move(options), std::move(done), stop);
+}
+
+void Engine::Clear(std::string_view prefix, ClearOptions options, Done<Result<uint64_t>> done,
+                   const std::stop_token& stop) {
   LaunchChange(*context_, Now() + Bounded(options.timeout), ClearOperation::TimedOut(), stop, std::move(done),
                [&](const auto& call) {
                  call->Guard(options.on_progress);
-                 return std::make_unique<ClearOperation>(*context_, name_space_, std::move(options), call);
+                 return std::make_unique<ClearOperation>(*context_, fmt::format("{}/{}", name_space_, prefix),
+                                                         std::move(options), call);
                });
+}
+
+template <typename T>
+void Engine::CallAboutObjects(const wire::ObjectCall& request, std::vector<std::string> keys,
+                              Duration timeout, Done<std::vector<Result<T>>> done,
+                              const std::stop_token& stop) {
+  const Time began = Now();
+  const auto all = [count = keys.size()](const Status& status) {
+    return std::vector<Result<T>>(count, status);
+  };
+  if (keys.empty() || keys.size() > kMaxKeysPerCall) {
+    return Reject(all({Code::kInvalid, fmt::format("a call has at most {} keys: split it", kMaxKeysPerCall)}),
+                  std::move(done));
+  }
+  for (std::string& key : keys) {
+    Result<std::string> qualified = QualifiedKey(name_space_, key);
+    if (!qualified.ok()) return Reject(all(qualified.status()), std::move(done));
+    key = std::move(*qualified);
+  }
+  LaunchChange(*context_, began + Bounded(timeout), all({Code::kTimeout, "no meta server answered in time"}),
+               stop, std::move(done), [&](const auto& call) {
+                 return std::make_unique<ObjectCallsOperation<T>>(*context_, request, std::move(keys), call);
+               });
+}
+
+void Engine::ExplainAsync(std::vector<std::string> keys, Duration timeout,
+                          Done<std::vector<Result<Explanation>>> done, const std::stop_token& stop) {
+  CallAboutObjects<Explanation>({}, std::move(keys), timeout, std::move(done), stop);
+}
+
+void Engine::PinAsync(std::vector<std::string> keys, Duration duration, Duration timeout,
+                      Done<std::vector<Result<bool>>> done, const std::stop_token& stop) {
+  if (duration < 0s || duration > kMaxPin) {
+    const Status why(Code::kInvalid, fmt::format("a pin lasts for 0 seconds to {} days", kMaxPin.count()));
+    return Reject(std::vector<Result<bool>>(keys.size(), why), std::move(done));
+  }
+  wire::ObjectCall request;
+  request.set_kind(wire::ObjectCall::PIN);
+  request.set_pin_ms(wire::ToPinMillis(duration));
+  CallAboutObjects<bool>(request, std::move(keys), timeout, std::move(done), stop);
+}
+
+void Engine::PrefetchAsync(std::vector<std::string> keys, Duration timeout,
+                           Done<std::vector<Result<bool>>> done, const std::stop_token& stop) {
+  wire::ObjectCall request;
+  request.set_kind(wire::ObjectCall::PREFETCH);
+  CallAboutObjects<bool>(request, std::move(keys), timeout, std::move(done), stop);
 }
 
 Status Engine::Touch(const std::vector<std::string>& chain) {

@@ -8,6 +8,10 @@
 #include "io/loop.h"
 #include "rangewell/client.h"
 
+namespace rangewell::wire {
+class ObjectCall;
+}
+
 namespace rangewell::client {
 
 struct Context;
@@ -48,6 +52,14 @@ class Engine {
                    const std::stop_token& stop = {});
   void ListAsync(const ListOptions& options, Done<Result<ListPage>> done);
   void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done, const std::stop_token& stop = {});
+  void ClearPrefixAsync(std::string_view prefix, ClearOptions options, Done<Result<uint64_t>> done,
+                        const std::stop_token& stop = {});
+  void ExplainAsync(std::vector<std::string> keys, Duration timeout,
+                    Done<std::vector<Result<Explanation>>> done, const std::stop_token& stop = {});
+  void PinAsync(std::vector<std::string> keys, Duration duration, Duration timeout,
+                Done<std::vector<Result<bool>>> done, const std::stop_token& stop = {});
+  void PrefetchAsync(std::vector<std::string> keys, Duration timeout, Done<std::vector<Result<bool>>> done,
+                     const std::stop_token& stop = {});
   Status Touch(const std::vector<std::string>& chain);
   void ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done);
   void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done,
@@ -60,6 +72,11 @@ class Engine {
   Counters counters() const;
 
  private:
+  void Clear(std::string_view prefix, ClearOptions options, Done<Result<uint64_t>> done,
+             const std::stop_token& stop);
+  template <typename T>
+  void CallAboutObjects(const wire::ObjectCall& request, std::vector<std::string> keys, Duration timeout,
+                        Done<std::vector<Result<T>>> done, const std::stop_token& stop);
   void CallAboutQuota(std::string_view name_space, bool set, std::optional<uint64_t> bytes, Duration timeout,
                       Done<Result<std::optional<uint64_t>>> done, const std::stop_token& stop = {});
   template <typename T>

@@ -55,6 +55,12 @@ wire::Message CopyOf(const wire::Message& call) {
     clear.set_prefix(call.clear_shard().prefix());
     clear.set_term(call.clear_shard().term());
     wire::SetStamp(clear.mutable_before(), wire::StampOf(call.clear_shard().before()));
+  } else if (call.has_object_call()) {
+    wire::ObjectCall& about = *copy.mutable_object_call();
+    about.set_kind(call.object_call().kind());
+    about.set_key(call.object_call().key());
+    about.set_pin_ms(call.object_call().pin_ms());
+    about.set_node(call.object_call().node());
   } else if (call.has_quota_call()) {
     wire::QuotaCall& quota = *copy.mutable_quota_call();
     quota.set_name_space(call.quota_call().name_space());

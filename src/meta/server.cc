@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "wire/fields.h"
 
 namespace rangewell::meta {
 namespace {
@@ -152,6 +153,8 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     case wire::Message::kList:
     case wire::Message::kClearShard:
       return HandleNamespaceCall(message, respond);
+    case wire::Message::kObjectCall:
+      return HandleObjectCall(message.object_call(), respond);
     case wire::Message::kTouch:
       for (const wire::Touch::Key& touched : message.touch().keys()) {
         if (Shard* shard = shards_->ForKey(touched.key())) shard->Touch(touched);
@@ -297,7 +300,10 @@ void Server::HandleNamespaceCall(const wire::Message& call, const Respond& respo
   const std::string& prefix = call.has_list() ? call.list().prefix() : call.clear_shard().prefix();
   const uint32_t index = call.has_list() ? call.list().shard() : call.clear_shard().shard();
   const bool whole_namespace = prefix.size() == NamespaceOf(prefix).size() + 1;
-  if (!whole_namespace && !(call.has_list() && IsQualifiedKey(prefix)))
+  const size_t longest = call.has_list() ? kMaxKeyBytes : kMaxClearedPrefixBytes;
+  if (prefix.starts_with('/') ||
+      (!whole_namespace &&
+       (!IsQualifiedKey(prefix) || prefix.size() > NamespaceOf(prefix).size() + 1 + longest)))
     return respond(wire::ResponseMessage(wire::INVALID, "the prefix is malformed"));
   if (membership_->ledger_lost()) return respond(NoLedger());
   if (const uint32_t count = membership_->map().shards_size(); count > 0 && index >= count)
@@ -307,6 +313,17 @@ void Server::HandleNamespaceCall(const wire::Message& call, const Respond& respo
     return respond(wire::ResponseMessage(
         wire::RETRY, membership_->unproven() ? Membership::kUnproven : "a shard has no confirmed owner"));
   call.has_list() ? respond(shard->List(call.list())) : shard->Clear(call.clear_shard(), respond);
+}
+
+void Server::HandleObjectCall(const wire::ObjectCall& call, const Respond& respond) {
+  if (!IsQualifiedKey(call.key()) || call.pin_ms() > wire::ToPinMillis(kMaxPin) || call.kind() < 0 ||
+      call.kind() > wire::ObjectCall::PREFETCH)
+    return respond(wire::ResponseMessage(wire::INVALID, "the request is malformed"));
+  if (membership_->ledger_lost()) return respond(NoLedger());
+  Shard* shard = shards_->ForKey(call.key());
+  if (shard == nullptr || shard->closing() || !membership_->confirmed() || membership_->waking())
+    return respond(wire::ResponseMessage(wire::RETRY, "the key's shard has no confirmed owner"));
+  shard->CallAbout(call, respond);
 }
 
 Respond Server::Measured(const wire::Message& change, Respond respond) {

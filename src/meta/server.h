@@ -80,6 +80,7 @@ class Server {
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond,
                     bool map_is_fresh = false);
+  void HandleObjectCall(const wire::ObjectCall& call, const Respond& respond);
   void HandleNamespaceCall(const wire::Message& call, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
   void CheckDrain(const wire::Drain& drain, const Respond& respond);

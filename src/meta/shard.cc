@@ -98,9 +98,9 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
   if (standing == Catalog::Standing::kLost) {
     placement.set_being_put(writing || services_.begun_puts.Contains(wanted.key(), services_.loop.Now()));
-    return Refuse(placement, wire::MISS,
-                  entry == nullptr ? "it was never stored, or has been removed or evicted"
-                                   : "every node that held it has failed or evicted it");
+    const Fates::Known gone = catalog_.fates().Of(wanted.key(), entry);
+    placement.set_fate(gone.fate);
+    return Refuse(placement, wire::MISS, gone.ToString());
   }
   if (entry != nullptr && entry->phase == Entry::kRetiring)
     return Refuse(placement, wire::UNAVAILABLE, "it is being removed");

@@ -8,6 +8,7 @@
 #include "meta/index/clears.h"
 #include "meta/index/listing.h"
 #include "meta/index/node_reports.h"
+#include "meta/index/object_calls.h"
 #include "meta/index/puts.h"
 #include "meta/index/retirements.h"
 #include "meta/placement/relays.h"
@@ -43,7 +44,7 @@ class Shard {
   // Tells their callers that they may or may not take effect.
   void AbandonChanges();
 
-  // These five are called only while the shard is open and not closing, and the owner is confirmed.
+  // These six are called only while the shard is open and not closing, and the owner is confirmed.
   wire::Message Place(const wire::Place& place, const std::string& writer_host) {
     AskAbout(place.key());
     return puts_.Place(place, writer_host);
@@ -60,6 +61,7 @@ class Shard {
     clears_.Clear(clear, Counted(respond));
   }
   wire::Message List(const wire::List& list) { return ListObjects(catalog_, list); }
+  void CallAbout(const wire::ObjectCall& call, const Respond& respond);
 
   // These three are as in Tenure.
   void FollowViews();
@@ -114,6 +116,7 @@ class Shard {
   Reconciler reconciler_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, reconciler_};
   Relays relays_{catalog_};
+  ObjectCalls object_calls_{catalog_};
   NodeReports reports_{catalog_, reconciler_, puts_};
   Lifetime lifetime_;
 };

@@ -139,6 +139,10 @@ Response Scrape(node::Node& node, const access::Grant& visitor) {
 
   metrics.Counter("evictions_total", "Replicas evicted to make room, not counting spares.", store.evictions);
   metrics.Counter("expirations_total", "Replicas dropped because their ttl had passed.", store.expirations);
+  metrics.Gauge("pinned_bytes", "What clients' pins take of the half of its memory that they may.",
+                store.pinned_bytes);
+  metrics.Counter("broken_pins_total", "Pins that ended early, since a put had no other room.",
+                  store.broken_pins);
   metrics.Counter("preemptions_total",
                   "Objects taken from transfers, since their namespace held over its share.",
                   store.preemptions);

@@ -196,6 +196,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
     if (disks_in_pool_) replica.charge = Charge::kCopy;
   }
   MakeReadable(replica, now);
+  if (copy) AddClientPin(replica, now + copy->pinned_for);
   if (!copy) namespaces_.CountGrowth(replica, /*put=*/true);
   pages_since_report_ += std::max(replica.pages, 1U);
   if (pages_since_report_ > arena_->page_count() / kReportsPerTurnover) {
@@ -250,7 +251,10 @@ void Store::EndLongRead(const Version& version, uint64_t id) {
 Age Store::AgeOf(const Version& version) {
   std::lock_guard lock(mutex_);
   const Replica* replica = FindPublished(version);
-  return replica != nullptr ? replica->age(hooks_.now()) : Age();
+  if (replica == nullptr) return {};
+  Age age = replica->age(hooks_.now());
+  age.pinned_for = KeepingOf(*replica, Keeping::kDone).pinned_for;
+  return age;
 }
 
 // Hits are counted as they are reported to the owners, so that a read has nothing more to do.
@@ -318,7 +322,7 @@ void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arriv
 }
 
 bool Store::InPolicy(const Replica& replica) {
-  return replica.published() && replica.memory != nullptr && !replica.outgoing;
+  return replica.published() && replica.memory != nullptr && !replica.outgoing && !replica.client_pinned;
 }
 
 void Store::EnterPolicy(Replica& replica, Time now) {
@@ -349,7 +353,7 @@ void Store::EnterMemory(Replica& replica, Time now) {
   if (replica.charge != Charge::kFull) AddCopy(replica);
   namespaces_.SetInMemory(replica, true);
   if (replica.charge == Charge::kCopy) yielding_.Add(replica);
-  EnterPolicy(replica, now);
+  if (InPolicy(replica)) EnterPolicy(replica, now);
 }
 
 Pin Store::LeaveMemory(Replica& replica) {
@@ -386,6 +390,7 @@ Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_
   if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
     failures_.Add(replica.ToHolding(), IsFailure(why) || (draining_ && replica.published()));
   LeavePolicy(replica);
+  client_pins_.Remove(replica);
   if (replica.published()) {
     Observe(why, replica, room_for);
     expiries_.Remove(replica);
@@ -469,7 +474,8 @@ void Store::Clear() {
   }
 }
 
-void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read) {
+void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read,
+                  Time pinned_until) {
   arena_->NoteNamespace(object->name_space());
   std::lock_guard lock(mutex_);
   const auto note_uses = [&](Replica& replica) {
@@ -477,13 +483,15 @@ void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool b
     if (being_read) replica.ExpectReads(hooks_.now() + kReadersReturnIn);
   };
   if (Replica* on_a_drive = index_.Find(holding.version)) note_uses(*on_a_drive);
-  if (disk_ && disk_->AdoptBesideCopy(holding, object)) return;
+  if (disk_ && disk_->AdoptBesideCopy(holding, object))
+    return AddClientPin(*index_.Find(holding.version), pinned_until);
   Replica* replica = index_.Add(Replica::From(holding));
   if (replica == nullptr) return;
   note_uses(*replica);
   memory_.Admit(*replica, std::move(object));
   allowance_.Begin(*replica);
   MakeReadable(*replica, holding.last_used);
+  AddClientPin(*replica, pinned_until);
 }
 
 void Store::CountEvictedAtStart(const Holding& holding) {

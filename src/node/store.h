@@ -21,6 +21,7 @@
 #include "node/serve/heavy_hitters.h"
 #include "node/storage_names.h"
 #include "storage/disk/disk_copy.h"
+#include "storage/eviction/client_pins.h"
 #include "storage/eviction/policy.h"
 #include "storage/eviction/spares.h"
 #include "storage/index/age_order.h"
@@ -89,6 +90,21 @@ struct TrimScope {
   bool for_puts = false;
 };
 
+// Where a replica is, after an order about it.
+struct Keeping {
+  enum Outcome {
+    kDone,
+    kAbsent,
+    kOnItsWay,  // From a drive. Ask again.
+    kNoRoom,
+    kOverBudget,
+  };
+  Outcome outcome = kAbsent;
+  bool in_memory = false;
+  Duration pinned_for{};
+  bool was_pinned = false;
+};
+
 struct StoreStats {
   uint64_t used = 0;  // Whether or not it is still listed: a pin keeps memory in use.
   uint64_t object_bytes = 0;
@@ -100,6 +116,8 @@ struct StoreStats {
   uint64_t evictions = 0;    // and other replicas.
   uint64_t preemptions = 0;
   uint64_t expirations = 0;
+  uint64_t pinned_bytes = 0;  // What clients' pins cost of their budgets.
+  uint64_t broken_pins = 0;   // Ended early, so that a put could have room.
   uint64_t damaged = 0;
   uint64_t moved_bytes = 0;  // To pass memory from one namespace to another.
   uint64_t relay_bytes = 0;
@@ -209,6 +227,14 @@ class Store {
   void NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
   void NoteUsesHeardUntil(Time when) { uses_heard_until_ = when; }  // From every owner.
 
+  // See store_keeping.cc for these three.
+  Keeping Locate(const Version& version);
+  Keeping Prefetch(const Version& version);
+  // It shortens no pin, but 0 ends one. `budget` limits the namespace's pinned bytes, beside the node's own
+  // limits. Without one, none applies.
+  Keeping PinFor(const Version& version, Duration span, std::optional<uint64_t> budget);
+  Time PinnedUntil(const Replica& visited) const { return client_pins_.Until(visited); }
+
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
   bool MakeSpare(const Version& version, const std::string& keeper);
@@ -277,7 +303,8 @@ class Store {
 
   // For what the process before this one held. Replicas come complete, the least recently used first.
   // None is evicted for another, even past the allowance.
-  void Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read);
+  void Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read,
+             Time pinned_until = kLongAgo);
   void CountEvictedAtStart(const Holding& holding);  // It did not fit.
   void ObserveRecovery(uint32_t shard) const;        // Tells the observer of each of its replicas.
   void EndAdopting(std::vector<Holding> failures);   // As RecentFailures gave them.
@@ -379,6 +406,11 @@ class Store {
   bool MustStay(const Replica& replica) const;
   storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
                                                Kind kind = Kind::kAny);
+  Keeping KeepingOf(const Replica& replica, Keeping::Outcome outcome) const;
+  uint64_t CostOfPin(const Replica& replica) const;
+  void AddClientPin(Replica& replica, Time until);
+  void EndClientPin(Replica& replica);
+  void EndClientPins(size_t pages_wanted = 0);
   void AskForUsesIfFresh(const Replica* victim);
   std::vector<Usage> TakeUsage(bool all);
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
@@ -418,6 +450,7 @@ class Store {
   storage::Allowance allowance_;
   const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
+  storage::ClientPins client_pins_;      // The policy has none of them.
   std::optional<Version> offering_for_;  // The repair that is under way, once it has needed room.
   storage::AgeOrder yielding_;           // It also has some that have since lost their copies on a drive.
   storage::AgeOrder copies_;             // All in memory that are not charged in full.

@@ -22,6 +22,9 @@ constexpr size_t kKeptForPutsOneIn = 16;
 // Looking for something that a drive will take, copies make no more than this share outgoing in vain.
 constexpr size_t kMaxDeclinedOneIn = 4;
 constexpr size_t kLargestPromotionOneIn = 16;
+constexpr size_t kLargestFetchOneIn = 4;
+constexpr size_t kMaxFetches = 1024;  // That wait, and that have failed.
+constexpr Duration kFailedFetchCountsFor = 1s;
 // As ReadHistory counts them. That takes three reads within about a second, or more over several.
 constexpr double kPromoteFromReads = 2.5;
 
@@ -79,7 +82,7 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
 // One damaged copy leaves a drive unsound for a minute, which is no reason to evict other objects.
 bool Store::Disk::CanLeaveMemory(const Replica& replica) {
   const DiskPin copy = tier_.Open(replica);
-  return copy && !copy->log.resting() && !copy->log.failing() &&
+  return copy && !copy->log.resting() && !copy->log.failing() && !replica.client_pinned &&
          (replica.outgoing || !tier_.IsTooLateToMove(replica));
 }
 
@@ -96,7 +99,7 @@ Replica* Store::Disk::OldestBackInMemory(uint64_t mark) {
 }
 
 void Store::Disk::SaveIfThereIsRoom(Replica& replica) {
-  if (replica.outgoing || tier_.Open(replica) || tier_.FreeBytes(store_.arena_->page_size()) < replica.size)
+  if (!InPolicy(replica) || tier_.Open(replica) || tier_.FreeBytes(store_.arena_->page_size()) < replica.size)
     return;
   store_.LeavePolicy(replica);
   tier_.Admit(replica, kForCopy);
@@ -286,6 +289,30 @@ void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskPin& copy)
   copy->log.Post([this, copy] { BeginPromotion(copy); });
 }
 
+Keeping::Outcome Store::Disk::Fetch(const Replica& replica) {
+  if (replica.size > store_.capacity() / kLargestFetchOneIn) return Keeping::kNoRoom;
+  // Saves that are under way may yet make room.
+  if (const auto failed = failed_fetches_.extract(replica.version);
+      failed && Now() < failed.mapped() + kFailedFetchCountsFor &&
+      (tier_.unsaved() - tier_.awaiting_room()).count == 0)
+    return Keeping::kNoRoom;
+  if (fetches_.size() < kMaxFetches && std::ranges::count(fetches_, replica.version) == 0)
+    fetches_.push_back(replica.version);
+  FetchNext();
+  return Keeping::kOnItsWay;
+}
+
+void Store::Disk::FetchNext() {
+  for (; !promoting_ && !fetches_.empty(); fetches_.pop_front()) {
+    const Replica* replica = store_.FindPublished(fetches_.front());
+    if (replica == nullptr || replica->memory != nullptr || !store_.leases_.Cover(replica->key_hash(), Now()))
+      continue;
+    promoting_ = true;
+    const DiskPin copy = tier_.Open(*replica);
+    copy->log.Post([this, copy] { BeginPromotion(copy); });
+  }
+}
+
 // It takes only free memory and that of replicas which have been saved, so it evicts nothing.
 bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
   std::lock_guard making_room(store_.room_mutex_);
@@ -309,7 +336,13 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
 
 void Store::Disk::BeginPromotion(const DiskPin& copy) {
   PageRuns pages;
-  if (!TakePagesToPromote(*copy, pages)) return EndPromotion(false);
+  if (!TakePagesToPromote(*copy, pages)) {
+    std::lock_guard lock(store_.mutex_);
+    if (failed_fetches_.size() == kMaxFetches) failed_fetches_.clear();
+    failed_fetches_[copy->version] = Now();
+    promoting_ = false;
+    return FetchNext();
+  }
   const uint64_t size = copy->manifest->size();
   promotion_ = std::make_unique<Promotion>();
   promotion_->copy = copy;
@@ -341,9 +374,11 @@ void Store::Disk::EndPromotion(bool filled) {
   std::lock_guard lock(store_.mutex_);
   promoting_ = false;
   Replica* replica = filled && copy->ManifestIntact() ? tier_.Find(*copy) : nullptr;
-  if (replica == nullptr) return;
-  ++store_.stats_.promotions;
-  ReturnToMemory(*replica, object, Now());
+  if (replica != nullptr) {
+    ++store_.stats_.promotions;
+    ReturnToMemory(*replica, object, Now());
+  }
+  FetchNext();
 }
 
 void Store::Disk::ReturnToMemory(Replica& replica, const Pin& object, Time now) {

@@ -88,6 +88,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   ForCopies RoomForCopies() const;
   // A replica that is not in memory has been read.
   void ConsiderPromoting(const Replica& replica, const storage::DiskPin& copy);
+  // A client wants such a replica in memory. It is to ask again while that is on its way.
+  Keeping::Outcome Fetch(const Replica& replica);
 
  private:
   struct Promotion {
@@ -120,6 +122,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void LoseCopy(Replica& replica, const Arrival& room_for);
   Arrival WhySaving(const Version& version) const;
 
+  void FetchNext();
   bool TakePagesToPromote(const storage::DiskCopy& copy, PageRuns& pages);
   void BeginPromotion(const storage::DiskPin& copy);
   void ContinuePromotion();
@@ -133,6 +136,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
   Duration waited_for_saves_{};                      // By puts, since the drives last caught up.
   Time last_wait_ = kLongAgo;                        // These two are guarded by the store's lock.
+  std::deque<Version> fetches_;                      // So are these two.
+  std::map<Version, Time> failed_fetches_;           // For want of room.
   std::vector<storage::KeptLabel> kept_labels_;
   std::map<uint64_t, Kept> kept_;
   std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.

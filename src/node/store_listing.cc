@@ -98,6 +98,7 @@ StoreStats Store::stats() const {
         std::max(stats.used, fullness(allowance_.limit() + allowance_.BorrowableBytes(relays_.reserve())));
   stats.relay_bytes = relays_.pages() * arena_->page_size();
   stats.spare_bytes = spares_.bytes();
+  stats.pinned_bytes = client_pins_.cost();
   stats.unpublished = allowance_.unpublished();
   stats.replicas = index_.size() - stats.unpublished;
   if (disk_) {

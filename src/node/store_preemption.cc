@@ -56,10 +56,11 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   std::multimap<double, Version> by_reads;
   for (const Replica* replica : memory_.Held()) {
     overhead += replica->overhead;
-    if (!replica->published()) continue;
+    if (!replica->published() || replica->client_pinned) continue;
     pages -= replica->pages;
     if (replica->reads() != nullptr) by_reads.emplace(replica->reads()->recent(now), replica->version);
   }
+  pages -= std::min<size_t>(pages, client_pins_.cost() / arena_->page_size());
   for (auto& lingering : memory_.lingering()) {
     const Pin& object = objects.emplace_back(lingering.object.lock());
     if (!object) overhead -= lingering.overhead;
@@ -78,7 +79,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   for (const auto& [reads, version] : by_reads) {
     if (enough()) break;
     Replica* replica = FindPublished(version);
-    if (replica == nullptr || replica->memory == nullptr ||
+    if (replica == nullptr || replica->memory == nullptr || replica->client_pinned ||
         storage::PutsGiveWayTo(*replica, namespaces_, memory_, index_.Find(arrival.version)))
       continue;
     if (objects.emplace_back(memory_.Open(*replica))->viewed()) continue;

@@ -68,7 +68,8 @@ void Store::RemoveCopy(const Replica& replica) {
 Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
   for (const Version& version : namespaces_.LargestInMemory(mark, quota.bytes / kMaxReplicas)) {
     Replica* replica = FindPublished(version);
-    if (replica->charge == Charge::kFull && quota.IsExceededBy(replica->size, replica->origin()))
+    if (replica->charge == Charge::kFull && !replica->client_pinned &&
+        quota.IsExceededBy(replica->size, replica->origin()))
       return replica;
   }
   return nullptr;
@@ -94,7 +95,7 @@ bool Store::SaveWaived(uint64_t mark) {
     Pin demoted;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
     const auto stays = [now = hooks_.now()](const Replica& one) {
-      return one.outgoing || one.BeingRead(now);
+      return one.outgoing || one.client_pinned || one.BeingRead(now);
     };
     Replica* next = waived_.Oldest(mark, stays);
     if (next == nullptr || !CanGoToADrive(*next)) return true;
@@ -123,6 +124,7 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
   for (size_t left = kReplicasPerLock; left > 0; --left) {
     Pin victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
+    EndClientPins();
     Quota& quota = quotas_[mark];
     if (Replica* copy = quota.recounting ? copies_.Oldest(mark) : nullptr) {
       SetCharge(*copy, Charge::kFull);

@@ -33,6 +33,10 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   std::lock_guard making_room(room_mutex_);
   awaited.keepers = awaited.saves = false;
   if (!CouldFit(page_count)) return false;
+  if (std::lock_guard lock(mutex_); client_pins_.cost() > 0) {
+    const Replica* arriving = arrival.cause == Arrival::kPut ? index_.Find(arrival.version) : nullptr;
+    EndClientPins(arriving != nullptr ? std::max<size_t>(1, arriving->pages + page_count) : 0);
+  }
   // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
   // reserve.
   if (arrival.cause == Arrival::kRepair && arena_->PagesFor(room().free) < page_count) return false;

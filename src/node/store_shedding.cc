@@ -21,6 +21,8 @@ bool Store::WillKeep(const Spare& spare) {
   std::lock_guard lock(mutex_);
   const Replica* replica = FindPublished(spare.version);
   if (draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
+  if (replica->client_pinned && replica->memory != nullptr)
+    return leases_.Cover(replica->key_hash(), hooks_.now());
   const storage::DiskPin copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
   const bool next_victim = InPolicy(*replica) ? room_left + policy_->PagesAhead(*replica) < relays_.reserve()
                                               : !copy || storage::DiskTier::IsNearItsEnd(*copy, 32);

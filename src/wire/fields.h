@@ -7,6 +7,7 @@
 
 #include "base/limits.h"
 #include "base/stamp.h"
+#include "rangewell/status.h"
 #include "rangewell/types.h"
 #include "wire/messages.pb.h"
 
@@ -50,6 +51,19 @@ inline uint64_t ToMicros(Duration duration) { return std::max<int64_t>(duration 
 
 inline Duration FromMicros(uint64_t micros) {
   return std::chrono::microseconds(std::min(micros, ToMicros(kMaxCallTime)));
+}
+
+// Rounded up, so that a pin neither shortens nor ends on its way.
+inline uint64_t ToPinMillis(Duration span) {
+  return std::chrono::ceil<std::chrono::milliseconds>(span).count();
+}
+
+inline Duration FromPinMillis(uint64_t millis) {
+  return std::chrono::milliseconds(std::min(millis, ToPinMillis(2 * kMaxPin)));
+}
+
+inline MissReason ReasonOf(Fate fate) {
+  return static_cast<MissReason>(Fate_IsValid(fate) ? fate : FATE_UNKNOWN);
 }
 
 inline Message ResponseMessage(Answer answer, std::string reason = {}) {

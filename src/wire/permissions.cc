@@ -59,6 +59,9 @@ constexpr FieldLimit kListCursor[] = {Key(ListCursor::kKeyFieldNumber)};
 constexpr FieldLimit kList[] = {Key(List::kPrefixFieldNumber), Nested(List::kFromFieldNumber, kListCursor)};
 constexpr FieldLimit kClearShard[] = {Key(ClearShard::kPrefixFieldNumber),
                                       Nested(ClearShard::kBeforeFieldNumber)};
+constexpr FieldLimit kObjectCall[] = {Key(ObjectCall::kKeyFieldNumber),
+                                      Address(ObjectCall::kNodeFieldNumber)};
+constexpr FieldLimit kResize[] = {Nested(Resize::kFromVersionFieldNumber)};
 constexpr FieldLimit kTouchKey[] = {Key(Touch::Key::kKeyFieldNumber)};
 constexpr FieldLimit kTouch[] = {Repeated(kMaxKeysPerLookup, Nested(Touch::kKeysFieldNumber, kTouchKey))};
 constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
@@ -122,9 +125,18 @@ constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kL
 constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use::kVersionFieldNumber)};
 constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
 constexpr FieldLimit kRefusal[] = {Text(Response::Refusal::kReasonFieldNumber)};
+constexpr FieldLimit kHolder[] = {Address(Whereabouts::Holder::kAddressFieldNumber)};
+constexpr FieldLimit kWhereabouts[] = {
+    Repeated(kMaxItemsPerReport, Nested(Whereabouts::kHoldersFieldNumber, kHolder))};
+constexpr FieldLimit kToMove[] = {Key(ResizeStep::Replica::kKeyFieldNumber)};
+constexpr FieldLimit kResizeStep[] = {
+    Repeated(kMaxMovesPerStep, Nested(ResizeStep::kToMoveFieldNumber, kToMove)),
+    Nested(ResizeStep::kNextVersionFieldNumber)};
 constexpr FieldLimit kResponse[] = {
     Repeated(kMaxSmallWrites, Nested(Response::kRefusalsFieldNumber, kRefusal)),
     Text(Response::kReasonFieldNumber),
+    Nested(Response::kWhereaboutsFieldNumber, kWhereabouts),
+    Nested(Response::kResizeStepFieldNumber, kResizeStep),
     Nested(Response::kVersionFieldNumber),
     Nested(Response::kFoundAtFieldNumber),
     Nested(Response::kItemFieldNumber, kItem),
@@ -145,6 +157,15 @@ bool MayRead(const access::Grant& grant, const std::string& key) { return grant.
 bool MayWrite(const access::Grant& grant, const std::string& key) { return grant.Allows(Right::kWrite, key); }
 bool MayCreate(const access::Grant& grant, const auto& object) {
   return grant.AllowsCreating(object.key(), VersionOf(object.version()));
+}
+
+Right RightFor(const ObjectCall& call) {
+  if (call.kind() == ObjectCall::EXPLAIN || call.kind() == ObjectCall::PREFETCH) return Right::kRead;
+  return call.kind() == ObjectCall::PIN ? Right::kWrite : Right::kAdmin;
+}
+
+bool AdministersAll(const access::Grant& grant, const Message&) {
+  return grant.Allows(Right::kAdmin, access::kEveryNamespace);
 }
 
 // For a message that names no key or version, or that needs a right which is not bound to namespaces.
@@ -185,6 +206,9 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kRead, kSpread, MayRead(grant, message.spread().key()))
     case Message::kList:
       RW_RULE(Right::kRead, kList, MayRead(grant, message.list().prefix()))
+    case Message::kObjectCall:
+      RW_RULE(Right::kRead, kObjectCall,
+              grant.Allows(RightFor(message.object_call()), message.object_call().key()))
     case Message::kAck:
     case Message::kListSlabs:
       RW_RULE(Right::kRead, {}, Unscoped(grant, message))
@@ -218,6 +242,8 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kDrain:
       RW_RULE(Right::kAdmin, kDrain, Unscoped(grant, message))
 
+    case Message::kResize:  // Its answer has keys of any namespace.
+      RW_RULE(Right::kAdmin, kResize, AdministersAll(grant, message))
     case Message::kForget:
       RW_RULE(Right::kAdmin, kForget, Unscoped(grant, message))
     case Message::kRollCall:
@@ -271,6 +297,9 @@ const Rule* RuleFor(Message::BodyCase type) {
 Status Denial(Message::BodyCase type) {
   if (type == Message::kQuotaCall)
     return {Code::kDenied, "the token must name that namespace, and needs `--allow admin` to set its quota"};
+  if (type == Message::kObjectCall)
+    return {Code::kDenied, "the token must name that namespace, and needs `--allow write` to pin"};
+  if (type == Message::kResize) return {Code::kDenied, "a resize needs a token from `--allow admin '*'`"};
   const Rule* rule = RuleFor(type);
   const Right right = rule != nullptr ? rule->right : Right::kServer;
   return {Code::kDenied, std::string("the token does not allow its holder to ") +

@@ -1105,13 +1105,13 @@ BUGS = [
     Bug(
         "clear: no tombstone before the pass",
         "src/meta/index/clears.cc",
-        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, [] {});",
+        "catalog_.tenure().tombstones().Add(job.name, job.before, /*of_put=*/false, [] {});",
         "",
     ),
     Bug(
         "clear: no tombstone after the pass",
         "src/meta/index/clears.cc",
-        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, std::move(answer));",
+        "catalog_.tenure().tombstones().Add(job.name, job.before, /*of_put=*/false, std::move(answer));",
         "catalog_.tenure().log().WhenCounted(std::move(answer));",
     ),
     Bug(

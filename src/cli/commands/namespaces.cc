@@ -7,6 +7,7 @@
 #include <future>
 
 #include "base/json.h"
+#include "base/values.h"
 #include "cli/commands.h"
 #include "cli/confirm.h"
 #include "cli/connect.h"
@@ -54,6 +55,9 @@ Status List(const PoolOptions& pool, const std::string& prefix, bool json) {
 }
 
 Status Clear(const PoolOptions& pool, const ClearCommand& command) {
+  if (Status valid = command.prefix ? CheckClearedPrefix(*command.prefix) : Status(); !valid.ok())
+    return valid;
+  const std::string only = command.prefix ? " with the prefix " + AsLine(*command.prefix) : "";
   // Before the client, whose threads write to them.
   std::atomic<uint32_t> percent = 0;
   std::atomic<uint64_t> objects = 0;
@@ -62,7 +66,7 @@ Status Clear(const PoolOptions& pool, const ClearCommand& command) {
   if (!client.ok()) return client.status();
   if (!command.yes) {
     const std::string question =
-        fmt::format("Remove every object of the namespace '{}' from {}?", pool.name_space,
+        fmt::format("Remove every object of the namespace '{}'{} from {}?", pool.name_space, only,
                     pool.address.empty() ? "the local pool" : "the pool at " + pool.address);
     if (Status confirmed = Confirm(question, "nothing was removed"); !confirmed.ok()) return confirmed;
   }
@@ -72,8 +76,10 @@ Status Clear(const PoolOptions& pool, const ClearCommand& command) {
     objects = progress.objects;
   };
   std::future<Result<uint64_t>> ended = outcome.get_future();
-  (*client)->ClearAsync({FromSeconds(command.timeout), count},
-                        [&](Result<uint64_t> result) { outcome.set_value(std::move(result)); });
+  const ClearOptions options{FromSeconds(command.timeout), count};
+  const auto done = [&](Result<uint64_t> result) { outcome.set_value(std::move(result)); };
+  command.prefix ? (*client)->ClearPrefixAsync(*command.prefix, options, {}, done)
+                 : (*client)->ClearAsync(options, done);
   // A terminal has one line redrawn. A log gets a line for each change.
   const bool terminal = isatty(STDERR_FILENO) != 0;
   std::string shown;
@@ -85,7 +91,8 @@ Status Clear(const PoolOptions& pool, const ClearCommand& command) {
   if (terminal) Remark("\n");
   const Result<uint64_t> removed = ended.get();
   if (removed.ok())
-    fmt::print("cleared {}: removed {} object{}\n", pool.name_space, *removed, *removed == 1 ? "" : "s");
+    fmt::print("cleared {}: removed {} object{}{}\n", pool.name_space, *removed, *removed == 1 ? "" : "s",
+               only);
   return removed.status();
 }
 

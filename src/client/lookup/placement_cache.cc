@@ -102,6 +102,14 @@ void PlacementCache::ForgetAll() {
   bytes_ = 0;
 }
 
+void PlacementCache::ForgetPrefix(std::string_view prefix) {
+  if (prefix.find('/') + 1 == prefix.size()) return ForgetAll();
+  std::lock_guard lock(mutex_);
+  for (auto next = slots_.begin(); next != slots_.end();) {
+    if (const std::string& key = next++->key; key.starts_with(prefix)) Erase(key);
+  }
+}
+
 void PlacementCache::Erase(std::string_view key) {
   auto found = by_key_.find(key);
   if (found == by_key_.end()) return;

@@ -61,6 +61,7 @@ class PlacementCache {
   void Strike(const std::string& key, const Version& version, const std::string& source);
   void Forget(const std::string& key);
   void ForgetAll();
+  void ForgetPrefix(std::string_view prefix);
 
  private:
   struct Slot {

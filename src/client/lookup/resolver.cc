@@ -201,7 +201,8 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
       return Granted(entry, answer);
     case wire::MISS:
       cache_.Forget(entry.first);
-      return Settle(entry, answer.being_put() ? BeingPut() : Status(Code::kMiss, answer.reason()));
+      return Settle(entry,
+                    answer.being_put() ? BeingPut() : Status(wire::ReasonOf(answer.fate()), answer.reason()));
     case wire::UNAVAILABLE:
       return Unavailable(entry, answer.reason());
     case wire::DENIED:
@@ -257,7 +258,7 @@ void Resolver::TrySilentHolders(Entry& entry, const wire::Placement& answer) {
         if (!entry.second.manifest_search->nobody_listens())
           return answer.answer() == wire::OK ? Granted(entry, answer) : Unavailable(entry, answer.reason());
         cache_.Forget(entry.first);
-        Settle(entry, Status(Code::kMiss, "every node that held it has stopped"));
+        Settle(entry, Status(MissReason::kNodeLost, "every node that held it has stopped"));
       });
 }
 

@@ -40,7 +40,7 @@ bool SamePool(const wire::PoolMap& one, const wire::PoolMap& other) {
 
 bool CanBeForwarded(const wire::Message& call) {
   return call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() || call.has_list() ||
-         call.has_clear_shard() || call.has_quota_call() || call.has_touch();
+         call.has_clear_shard() || call.has_quota_call() || call.has_touch() || call.has_object_call();
 }
 
 }  // namespace

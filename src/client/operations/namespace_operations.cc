@@ -132,7 +132,7 @@ void ClearOperation::Answered(Shard& shard, const wire::Response& response) {
   if (options_.on_progress) options_.on_progress(progress_);
   while (begun_ < progress_.shards && under_way_.size() < kShardsClearedAtOnce) Begin();
   if (!under_way_.empty()) return;
-  context_.resolver.cache().ForgetAll();
+  context_.resolver.cache().ForgetPrefix(prefix_);
   Finish(*call_, Result<uint64_t>(progress_.objects));
 }
 

@@ -34,13 +34,13 @@ class ListOperation final : public Operation {
   Lifetime lifetime_;
 };
 
-// Has the shards' owners clear the namespace, a few shards at a time. See wire::ClearShard.
+// Has the shards' owners clear a prefix, a few shards at a time. See wire::ClearShard.
 class ClearOperation final : public Operation {
  public:
   static Status TimedOut(const std::string& obstacle = "");
-  ClearOperation(Context& context, const std::string& name_space, ClearOptions options,
-                 CallPtr<Result<uint64_t>> call)
-      : context_(context), prefix_(name_space + "/"), options_(std::move(options)), call_(std::move(call)) {}
+  // `prefix` begins with the namespace and its slash.
+  ClearOperation(Context& context, std::string prefix, ClearOptions options, CallPtr<Result<uint64_t>> call)
+      : context_(context), prefix_(std::move(prefix)), options_(std::move(options)), call_(std::move(call)) {}
 
   void Start() override { Begin(); }
   void End(Status status) override { Finish(*call_, std::move(status)); }

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "meta/index/fates.h"
 #include "meta/index/shortlists.h"
 #include "meta/ownership/tenure.h"
 
@@ -45,6 +46,7 @@ class Catalog {
   // those that are not attached count as away.
   Entry& Begin(const std::string& key, const Version& version);
   void Erase(Entry& entry);
+  const Fates& fates() const { return fates_; }
 
   // An entry is on the list of each node that has a copy which is not gone, from when this owner first uses
   // it. It is also on this list from when it loses a copy, until a review finds nothing amiss.
@@ -139,6 +141,7 @@ class Catalog {
   Tenure& tenure_;
   mutable Findings survey_;
   Shortlists lists_;
+  Fates fates_{*this};
   bool lists_are_whole_ = false;
   Lifetime lifetime_;
 };

@@ -52,9 +52,17 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
   if (auto refusal = catalog_.Refusal({.leased = !begins, .passed_by = begins}))
     return respond(std::move(*refusal));
 
+  if (begins && tenure.tombstones().FullFor(call.prefix())) {
+    return respond(wire::ResponseMessage(
+        wire::BUSY,
+        "the ledger has no room to note more such prefixes for nodes that are away: use prefixes that end at "
+        "their first slash, or `rangewell forget` the nodes that are dead"));
+  }
+
   Job& job = jobs_[call.prefix()];
   if (begins) {
     job.prefix = call.prefix();
+    job.name = NameOfClear(job.prefix);
     job.before = before;
     job.step_timer = services_.loop.NewTimer();
     job.answer_timer = services_.loop.NewTimer();
@@ -110,7 +118,7 @@ void Clears::Count(Job& job) {
 
 void Clears::BeginRemoving(Job& job) {
   job.stage = Job::kRemoving;
-  catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, [] {});
+  catalog_.tenure().tombstones().Add(job.name, job.before, /*of_put=*/false, [] {});
   StepSoon(job);
 }
 
@@ -123,7 +131,7 @@ bool Clears::Pass(Job& job, Entry& entry) {
 
   const bool existed = catalog_.IsThereToRemove(entry);
   ++job.retiring;
-  retirements_.Retire(entry, job.prefix, job.before, [this, &job, existed] {
+  retirements_.Retire(entry, job.name, job.before, [this, &job, existed] {
     job.removed += existed ? 1 : 0;
     if (--job.retiring <= kMaxRetiring / 2) StepSoon(job);
   });
@@ -137,7 +145,7 @@ void Clears::Finish(Job& job) {
     done.stage = Job::kDone;
     done.step_timer->Set(services_.loop.Now() + kAwaitCallerFor, [this, prefix] { jobs_.erase(prefix); });
   });
-  catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false, std::move(answer));
+  catalog_.tenure().tombstones().Add(job.name, job.before, /*of_put=*/false, std::move(answer));
 }
 
 // The standby hears first, or else after a takeover it would list what is gone, and count it again.

@@ -1,7 +1,7 @@
-// The owner's part in clearing a namespace.
+// The owner's part in clearing a namespace, or the keys in it that have some prefix.
 //
-// A clear has a stamp, and ends the namespace's older versions in three steps:
-//  1. It logs a tombstone for the namespace, so that no inventory brings such a version into the index.
+// A clear has a stamp, and ends those keys' older versions in three steps:
+//  1. It logs a tombstone for the prefix, so that no inventory brings such a version into the index.
 //  2. It passes over the index, and retires each of them as a remove would.
 //  3. Once no node with a lease can have one, it logs the tombstone again. That is for the nodes which have
 //     become absent meanwhile: the first did not raise the floor to them, and may be trimmed while they need
@@ -28,6 +28,7 @@ class Clears {
  private:
   struct Job {
     std::string prefix;
+    std::string name;  // Its tombstone's.
     Stamp before;
     std::optional<std::string> passed;  // The last key that it has dealt with.
     size_t retiring = 0;

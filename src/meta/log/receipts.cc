@@ -2,13 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstring>
 #include <ranges>
 
-#include "base/digest.h"
 #include "base/ids.h"
 #include "meta/log/cell_checksum.h"
 #include "meta/log/ledger_keys.h"
+#include "meta/log/prefixes.h"
 
 namespace rangewell::meta {
 namespace {
@@ -16,12 +15,9 @@ namespace {
 constexpr size_t kPerCell = 1024;
 constexpr int kMaxCells = 1024;  // The head lists them, and is written again with every entry.
 
-// Nobody can find other bytes with the same hash, and so bring another namespace's object back.
-uint64_t HashOf(std::string_view bytes) {
-  uint64_t hash = 0;
-  std::memcpy(&hash, DigestOf(bytes).data(), sizeof hash);
-  return hash;
-}
+constexpr HashOfKey kAnyFolder = 0;  // It stands for those that an earlier release left out.
+
+uint64_t HashOf(std::string_view bytes) { return HashOfName(bytes).first; }
 
 uint64_t HashOf(std::string_view key, const Version& version, std::string_view digest) {
   return HashOf(fmt::format("{:016x}{:016x}{}{}", version.high, version.low, digest, key)) | 1;
@@ -61,6 +57,7 @@ bool Receipts::Take(const ledger::Cell& cell) {
   account.written += stored.keys_size();
   for (int i = 0; i < stored.keys_size(); ++i)
     in_force_.insert({stored.keys(i), stored.versions(i), account.number});
+  if (!stored.with_folders()) in_force_.insert({kAnyFolder, 0, account.number});
   return true;
 }
 
@@ -91,6 +88,12 @@ bool Receipts::KeepTombstone(HashOfKey key) const {
   return found != in_force_.end() && found->key == key;
 }
 
+HashOfKey Receipts::HashOfFolder(std::string_view key) { return HashOf(NameOfClear(FolderOf(key))); }
+
+bool Receipts::MayHaveFolder(HashOfKey folder) const {
+  return unsure_ || KeepTombstone(folder) || KeepTombstone(kAnyFolder);
+}
+
 bool Receipts::Has(std::string_view key, const Version& version, std::string_view digest) const {
   const Receipt wanted{HashOf(key), HashOf(key, version, digest)};
   const auto found = in_force_.lower_bound(wanted);
@@ -106,8 +109,9 @@ Receipts::Account& Receipts::AccountAt(uint64_t address) {
 void Receipts::Issue(const NodeInfo& holder, std::string_view key, const Version& version,
                      std::string_view digest) {
   Account& account = AccountAt(StableHash(holder.address()));
-  if (account.written + account.unwritten.size() + 2 > budget_()) return;
-  Add(account, HashOf(key.substr(0, NamespaceOf(key).size() + 1)), 0);
+  if (account.written + account.unwritten.size() + 3 > budget_()) return;
+  Add(account, HashOf(NamespacePrefixOf(key)), 0);
+  if (FolderOf(key) != NamespacePrefixOf(key)) Add(account, HashOfFolder(key), 0);
   Add(account, HashOf(key), HashOf(key, version, digest));
   if (holder.incarnation() != 0) account.holder.run = holder.incarnation();
   account.holder.drives.insert(holder.heartbeat.drives().begin(), holder.heartbeat.drives().end());
@@ -150,6 +154,7 @@ void Receipts::WriteSome(uint64_t address, io::Callback counted) {
   wire::LogHead& head = log_.Amend().head;
   wire::Receipts stored;
   stored.set_address(address);
+  stored.set_with_folders(true);
   stored.set_run(account.holder.run);
   stored.mutable_drives()->Assign(account.holder.drives.begin(), account.holder.drives.end());
   wire::SetStamp(stored.mutable_issued(), account.holder.issued);

@@ -17,7 +17,7 @@
 
 namespace rangewell::meta {
 
-// The half of a key's hash that its receipts have. For a namespace, it is that of its clear's tombstone.
+// The half of a key's hash that its receipts have. For a namespace or a folder, it is that of its clear.
 using HashOfKey = uint64_t;
 
 class Receipts {
@@ -42,6 +42,8 @@ class Receipts {
   bool any() const { return unsure_ || !in_force_.empty(); }
   bool NeedTombstone(std::string_view key) const;
   bool KeepTombstone(HashOfKey key) const;
+  static HashOfKey HashOfFolder(std::string_view key);
+  bool MayHaveFolder(HashOfKey folder) const;  // Whether one may be for a key in it.
   bool Has(std::string_view key, const Version& version, std::string_view digest) const;
 
   // The version is alive, and no change of its key is under way. The receipt is in force at once.
@@ -62,7 +64,7 @@ class Receipts {
  private:
   struct Receipt {
     HashOfKey key = 0;
-    uint64_t version = 0;  // A hash too. It is 0 for a namespace.
+    uint64_t version = 0;  // A hash too. It is 0 for a namespace or a folder.
     uint64_t account = 0;
 
     auto operator<=>(const Receipt&) const = default;

@@ -1,8 +1,6 @@
 #include "meta/log/tombstones.h"
 
-#include <cstring>
-
-#include "base/digest.h"
+#include "base/ids.h"
 #include "meta/log/cell_checksum.h"
 #include "meta/log/ledger_keys.h"
 
@@ -18,25 +16,18 @@ static_assert(kRefuseFrom < ledger::Space::kNearlyFull);
 
 }  // namespace
 
-// Nobody can find another key with the same hash, and so remove another namespace's object.
-Tombstones::KeyHash Tombstones::HashOf(std::string_view key) {
-  const std::string digest = DigestOf(key);
-  KeyHash hash;
-  std::memcpy(&hash.first, digest.data(), sizeof hash.first);
-  std::memcpy(&hash.second, digest.data() + sizeof hash.first, sizeof hash.second);
-  return hash;
-}
-
 const Tombstones::Latest* Tombstones::Find(std::string_view key) const {
-  const auto found = by_key_.empty() ? by_key_.end() : by_key_.find(HashOf(key));
+  const auto found = by_key_.empty() ? by_key_.end() : by_key_.find(HashOfName(key));
   return found != by_key_.end() ? &found->second : nullptr;
 }
 
 bool Tombstones::Ends(std::string_view key, Stamp version) const {
   if (version >= newest_) return false;
-  const std::string_view prefix = key.substr(0, NamespaceOf(key).size() + 1);
-  if (last_namespace_.first != prefix) last_namespace_ = {std::string(prefix), HashOf(prefix)};
-  return Ends(last_namespace_.second, version) || Ends(HashOf(key), version);
+  const std::string_view prefix = NamespacePrefixOf(key);
+  if (last_namespace_.first != prefix) last_namespace_ = {std::string(prefix), HashOfName(prefix)};
+  const auto ends = [&](KeyHash hash) { return Ends(hash, version); };
+  return ends(last_namespace_.second) || ends(HashOfName(key)) ||
+         prefixes_.Any(last_namespace_.second.first, key, ends);
 }
 
 bool Tombstones::Ends(KeyHash hash, Stamp version) const {
@@ -54,6 +45,7 @@ void Tombstones::Note(const wire::Tombstone& tombstone, uint64_t batch) {
   Latest& latest = by_key_[{tombstone.key_high(), tombstone.key_low()}];
   const Stamp stamp = wire::StampOf(tombstone.stamp());
   newest_ = std::max(newest_, stamp);
+  if (tombstone.has_prefix()) prefixes_.Note({tombstone.key_high(), tombstone.key_low()}, tombstone.prefix());
   if (std::pair(stamp, batch) > std::pair(latest.stamp, latest.batch))
     latest = {stamp, tombstone.of_put(), batch};
 }
@@ -132,10 +124,16 @@ bool Tombstones::full() const {
   return batches_.size() > MostBatches() + MostBatches() / 8 + 1 || ledger_is_full();
 }
 
+bool Tombstones::FullFor(std::string_view prefix) const {
+  const auto kept = [&](uint64_t folder) { return receipts_.MayHaveFolder(folder); };
+  return prefix != FolderOf(prefix) && kept(Receipts::HashOfFolder(prefix)) &&
+         prefixes_.CountGuests(kept) >= MostReceipts() / 2;
+}
+
 void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted) {
   LogState& log = log_.Amend();
   // A clear adds its tombstone for each object that an absent node holds, and the head needs it only once.
-  const KeyHash hash = HashOf(key);
+  const KeyHash hash = HashOfName(key);
   auto& latest = *log.head.mutable_tombstones();
   const auto same =
       IsQualifiedKey(key) ? latest.end() : std::ranges::find(latest, hash, [](const auto& each) {
@@ -147,6 +145,15 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   tombstone.set_key_low(hash.second);
   wire::SetStamp(tombstone.mutable_stamp(), stamp);
   tombstone.set_of_put(of_put);
+  if (const std::string_view prefix = Prefixes::InName(key); !prefix.empty()) {
+    tombstone.mutable_prefix()->set_bytes(static_cast<uint32_t>(prefix.size()));
+    tombstone.mutable_prefix()->set_name_space(HashOfName(NamespacePrefixOf(prefix)).first);
+    // A clear's last tombstone follows its pass, so no later receipt is for a version that it ends.
+    if (const uint64_t folder = Receipts::HashOfFolder(prefix); receipts_.MayHaveFolder(folder))
+      tombstone.mutable_prefix()->set_folder(folder);
+    if (const auto earlier = prefixes_.Find(hash); earlier && earlier->folder() != 0)
+      tombstone.mutable_prefix()->set_folder(earlier->folder());
+  }
   Added(tombstone);
   log_.WhenWitnessed(std::move(counted));
 }
@@ -177,12 +184,14 @@ Stamp Tombstones::BaseToFit(Stamp limit) const {
   return base;
 }
 
-void Tombstones::CarryForward(KeyHash key, const Latest& latest) {
+void Tombstones::CarryForward(KeyHash key, const Latest& latest,
+                              const std::optional<Prefixes::Prefix>& prefix) {
   wire::Tombstone& tombstone = *log_.Amend().head.add_tombstones();
   tombstone.set_key_high(key.first);
   tombstone.set_key_low(key.second);
   wire::SetStamp(tombstone.mutable_stamp(), latest.stamp);
   tombstone.set_of_put(latest.of_put);
+  if (prefix) *tombstone.mutable_prefix() = *prefix;
   Added(tombstone);
 }
 
@@ -195,7 +204,11 @@ void Tombstones::DropUpToBase() {
       if (found == by_key_.end() || found->second.batch != oldest.number) continue;
       const Latest latest = found->second;
       by_key_.erase(found);
-      if (receipts_.KeepTombstone(key.first)) CarryForward(key, latest);
+      const std::optional<Prefixes::Prefix> prefix = prefixes_.Find(key);
+      prefixes_.Erase(key);
+      if (prefix ? prefix->folder() != 0 && receipts_.MayHaveFolder(prefix->folder())
+                 : receipts_.KeepTombstone(key.first))
+        CarryForward(key, latest, prefix);
     }
     wire::LogHead& head = log_.Amend().head;
     head.set_first_batch(oldest.number + 1);

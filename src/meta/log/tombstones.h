@@ -1,5 +1,5 @@
 // What a shard's absent nodes have missed. A tombstone ends the versions of a key that are older than it.
-// One for a namespace and its slash, which is no key, does so for every key of that namespace.
+// A clear's does so for every key with its prefix: see prefixes.h.
 //
 // The latest few are in the log's head, and the rest in cells of their own, which a new owner reads in the
 // background. When they outgrow their budget the oldest go, and the log's base rises past them. Those
@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "meta/log/ledger_scan.h"
+#include "meta/log/prefixes.h"
 #include "meta/log/receipts.h"
 #include "meta/log/shard_log.h"
 
@@ -34,6 +35,9 @@ class Tombstones {
   // Changes that need a tombstone are refused meanwhile.
   bool full() const;
   bool ledger_is_full() const;
+  // Whether receipts would keep a clear's tombstone, and keep too many like it already.
+  bool FullFor(std::string_view prefix) const;
+  // `key` may be a NameOfClear.
   void Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted);
 
   // How far the base must rise for them to fit their budget, but not beyond `limit`.
@@ -41,7 +45,6 @@ class Tombstones {
   void DropUpToBase();
 
  private:
-  using KeyHash = std::pair<uint64_t, uint64_t>;
   struct Latest {
     Stamp stamp;
     bool of_put = false;
@@ -54,14 +57,13 @@ class Tombstones {
     std::vector<KeyHash> keys;
   };
 
-  static KeyHash HashOf(std::string_view key);
   const Latest* Find(std::string_view key) const;
   bool Ends(KeyHash hash, Stamp version) const;
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
   void Loaded(const wire::LogHead& head, std::deque<Batch> found);
   void Added(const wire::Tombstone& tombstone);
-  void CarryForward(KeyHash key, const Latest& latest);
+  void CarryForward(KeyHash key, const Latest& latest, const std::optional<Prefixes::Prefix>& prefix);
   void MoveOutOfHead(LogState& log);
   size_t MostBatches() const;
   size_t MostReceipts() const;
@@ -70,6 +72,7 @@ class Tombstones {
   ShardLog& log_;
   Receipts receipts_{services_, log_, [this] { return MostReceipts(); }};
   absl::btree_map<KeyHash, Latest> by_key_;
+  Prefixes prefixes_;  // Some of those.
   // These two save most of the hashing in an inventory.
   Stamp newest_;
   mutable std::pair<std::string, KeyHash> last_namespace_;

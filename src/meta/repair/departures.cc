@@ -1,5 +1,7 @@
 #include "meta/repair/departures.h"
 
+#include "meta/index/object_calls.h"
+
 namespace rangewell::meta {
 namespace {
 
@@ -59,6 +61,7 @@ void Departures::DropLeavers(Entry& entry) {
       Copy* copy = moved != nullptr ? moved->CopyOn(node) : nullptr;
       if (copy == nullptr) return;
       copy->vacating = false;
+      HandPinOver(catalog_, *moved, node, response);
       if (Confirms(response) && copy->state == Copy::kHeld) catalog_.Set(*moved, node, Copy::kGone);
       review_(*moved, services_.loop.Now() + (Confirms(response) ? 0s : kRetryAfter));
     });

@@ -95,8 +95,19 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
                             .digest = order.digest(),
                             .replica_set = replica_set,
                             .sources = {order.sources().begin(), order.sources().end()},
-                            .done = [answer](wire::Answer outcome) { answer(outcome == wire::OK); },
+                            .done =
+                                [this, &link, id, answer, version](wire::Answer outcome) {
+                                  if (outcome != wire::QUEUED) return answer(outcome == wire::OK);
+                                  wire::Message pinned = wire::ResponseMessage(wire::QUEUED);
+                                  pinned.mutable_response()->set_pinned_ms(
+                                      wire::ToPinMillis(store_.Locate(version).pinned_for));
+                                  Answer(link, id, std::move(pinned));
+                                },
                             .vacate = true});
+    case wire::Order::LOCATE:
+    case wire::Order::PIN:
+    case wire::Order::PREFETCH:
+      return Answer(link, id, AnswerKeeping(store_, order));
     case wire::Order::SEND_ITEM:
       return Answer(link, id, AnswerSendItem(store_, order.key(), version, loop_.Now()));
     case wire::Order::SEND_MANIFEST:

@@ -96,6 +96,9 @@ void Repairer::Vacate() {
   const Job& job = jobs_.front();
   copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
     if (!all_present) return GiveUpOnSources();
+    // Its owner then has the others pin theirs.
+    if (store_.Locate(jobs_.front().version).pinned_for > copy_->roll_call->pinned_for())
+      return Finish(wire::QUEUED);
     store_.Drop(jobs_.front().key, jobs_.front().version);  // Cancel may have moved `job`.
     Finish(wire::OK);
   });

@@ -8,7 +8,10 @@ RollCall::RollCall(transfer::ConnectionPool& connections, const Version& version
   for (const std::string& holder : holders) {
     questions_.push_back(std::make_unique<transfer::ManifestSearch>(
         connections, version, digest, std::vector{holder}, kTimeout,
-        [this](const Manifest::Ptr& manifest) { Answered(manifest != nullptr); }));
+        [this, index = questions_.size()](const Manifest::Ptr& manifest) {
+          pinned_for_ = std::max(pinned_for_, questions_[index]->age().pinned_for);
+          Answered(manifest != nullptr);
+        }));
     questions_.back()->RequireLease();
   }
 }

@@ -18,12 +18,15 @@ class RollCall {
   RollCall(transfer::ConnectionPool& connections, const Version& version, const std::string& digest,
            const std::vector<std::string>& holders, std::function<void(bool all_present)> done);
 
+  Duration pinned_for() const { return pinned_for_; }  // The longest pin at those that have answered.
+
  private:
   void Answered(bool present);
 
   io::Loop& loop_;
   const Time began_;
   size_t unanswered_;
+  Duration pinned_for_{};
   std::function<void(bool)> done_;
   std::vector<std::unique_ptr<transfer::ManifestSearch>> questions_;
 };

@@ -19,6 +19,7 @@ struct KeptReplica : KeptObject {
   int64_t last_used_ns = 0;
   ConstBuffer place = {};  // In the index, which is read again once it has pages.
   bool spare = false;      // Another node should have it too, and it is neither young nor being read.
+  bool pinned = false;
   bool adopted = false;
 };
 
@@ -91,7 +92,8 @@ void Adopt(KeptReplica& kept, kept::Replica record, Store& store,
   } else {  // A release with other marks left it.
     for (size_t part = 0; part < object->parts().count(); ++part) object->Mark(part);
   }
-  store.Adopt(holding, std::move(object), record.followers(), record.being_read());
+  store.Adopt(holding, std::move(object), record.followers(), record.being_read(),
+              kept.fits && kept.pinned ? Time(Duration(record.pinned_until_ns())) : kLongAgo);
 }
 
 void TellOfDrives(const kept::Header& header, Store::Disk& disk) {
@@ -120,8 +122,11 @@ std::vector<KeptObject*> InOrderOfGivingUp(std::vector<KeptReplica>& replicas, u
   order.reserve(replicas.size());
   for (const bool spare : {true, false}) {
     for (KeptReplica& kept : replicas) {
-      if (kept.spare == spare) order.push_back(&kept);
+      if (kept.spare == spare && !kept.pinned) order.push_back(&kept);
     }
+  }
+  for (KeptReplica& kept : replicas) {
+    if (kept.pinned) order.push_back(&kept);
   }
   return order;
 }
@@ -186,9 +191,10 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
     const ConstBuffer place = index->place();
     if (!index->Next(record)) continue;
     if (std::optional<KeptObject> kept = Measure(record, slabs, arena, name_spaces)) {
-      replicas.push_back({std::move(*kept), record.last_used_ns(), place,
-                          record.replica_set_size() > 1 && wire::OriginOf(record.origin()).may_shed &&
-                              !record.being_read()});
+      replicas.push_back(
+          {std::move(*kept), record.last_used_ns(), place,
+           record.replica_set_size() > 1 && wire::OriginOf(record.origin()).may_shed && !record.being_read(),
+           record.pinned_until_ns() != 0});
     } else if (observer) {
       observer({ReplicaEvent::kDamaged, record.key(), wire::VersionOf(record.version()), {}});
     }

@@ -127,6 +127,8 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
     Describe(record.ToHolding(), object, arena, replica);
     replica.set_followers(record.followers);
     replica.set_being_read(record.BeingRead(now));
+    replica.set_pinned_until_ns(record.client_pinned ? store.PinnedUntil(record).time_since_epoch().count()
+                                                     : 0);
     index.Add(replica);
   });
   Result<io::Descriptor> file = index.Finish();

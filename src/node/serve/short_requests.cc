@@ -43,6 +43,32 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   reply.mutable_response()->set_unused_us(wire::ToMicros(age.unused_for));
   reply.mutable_response()->set_followers(age.followers);
   reply.mutable_response()->set_being_read(age.being_read);
+  reply.mutable_response()->set_pinned_ms(wire::ToPinMillis(age.pinned_for));
+  return reply;
+}
+
+wire::Message AnswerKeeping(Store& store, const wire::Order& order) {
+  const Version version = wire::VersionOf(order.version());
+  if (store.KeyOf(version) != order.key()) return wire::ResponseMessage(wire::MISS);
+  const auto budget = order.has_pin_budget() ? std::optional(order.pin_budget()) : std::nullopt;
+  const Keeping keeping = order.kind() == wire::Order::PIN
+                              ? store.PinFor(version, wire::FromPinMillis(order.pin_ms()), budget)
+                          : order.kind() == wire::Order::PREFETCH ? store.Prefetch(version)
+                                                                  : store.Locate(version);
+  if (keeping.outcome == Keeping::kAbsent) return wire::ResponseMessage(wire::MISS);
+  if (keeping.outcome == Keeping::kNoRoom)
+    return wire::ResponseMessage(wire::BUSY,
+                                 "it is on a disk, and memory has no room for it without evicting");
+  if (keeping.outcome == Keeping::kOverBudget) {
+    return wire::ResponseMessage(
+        wire::BUSY,
+        "the budget for pins is used up. A namespace may pin a quarter of a node and "
+        "half of its quota, and all together half of a node: end some pins");
+  }
+  wire::Message reply = wire::ResponseMessage(keeping.outcome == Keeping::kDone ? wire::OK : wire::QUEUED);
+  reply.mutable_response()->set_in_memory(keeping.in_memory);
+  reply.mutable_response()->set_pinned_ms(wire::ToPinMillis(keeping.pinned_for));
+  reply.mutable_response()->set_was_pinned(keeping.was_pinned);
   return reply;
 }
 

@@ -18,6 +18,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
 // Whether this node has the version, in any stage or as a relay, under a name that `grant` does not open.
 bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant);
 
+wire::Message AnswerKeeping(Store& store, const wire::Order& order);  // To locate, pin or prefetch.
 wire::Message AnswerIdentify(Incarnation incarnation);
 
 wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question);

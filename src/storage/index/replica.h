@@ -154,6 +154,7 @@ class Replica {
   bool leaving : 1 = false;
   bool outgoing : 1 = false;  // For the DiskTier.
   Charge charge : 2 = Charge::kFull;
+  bool client_pinned : 1 = false;  // For ClientPins.
 
   bool exempt() const { return charge == Charge::kWaived; }  // From its namespace's quota.
 

@@ -34,7 +34,7 @@ void ManifestSearch::Answered(wire::Response* response) {
   nobody_listens_ = std::ranges::all_of(node_requests_, &NodeRequest::nobody_listens);
   if (manifest)
     age_ = {std::chrono::microseconds(std::min(response->unused_us(), kLongestUnusedMicros)),
-            response->followers(), response->being_read()};
+            response->followers(), response->being_read(), wire::FromPinMillis(response->pinned_ms())};
   node_requests_.clear();
   std::exchange(done_, nullptr)(std::move(manifest));
 }

@@ -28,6 +28,7 @@ class Answers {
   void CheckPut(const Call& put);
   void CheckRemove(const Call& remove);
   void CheckStat(const Call& stat);
+  void CheckKeeping(const Call& call);
   void CheckListing(const Call& list);
   void CheckDelivered(const Call& read, const Call::Piece& piece, const std::string& bytes);
   bool MayMiss(const Call& call, const std::string& key, const std::optional<Version>& version);

@@ -13,13 +13,16 @@ bool Call::refused() const {
 }
 
 const char* Call::verb() const {
-  constexpr const char* kVerbs[] = {"put", "read", "stat", "remove", "clear", "listing"};
+  constexpr const char* kVerbs[] = {"put",     "read", "stat",     "remove",     "clear",
+                                    "listing", "pin",  "prefetch", "explanation"};
   return kVerbs[static_cast<int>(kind)];
 }
 
 std::string Call::ToString() const {
   std::string text = fmt::format("client {}'s {} of {}", client, verb(), key.empty() ? "all keys" : key);
   if (ttl) text += " for " + sim::ToString(*ttl);
+  if (kind == Kind::kPin) text += " for " + sim::ToString(pin_for);
+  if (!prefix.empty()) text += " that begin with " + prefix;
   for (size_t i = 1; i < pieces.size(); ++i) text += "+" + pieces[i].key;
   text += fmt::format(" (from {}, timeout {})", sim::ToString(start), sim::ToString(timeout));
   if (!ended()) return text;

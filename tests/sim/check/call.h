@@ -7,14 +7,14 @@
 #include <vector>
 
 #include "check/caller_memory.h"
-#include "rangewell/status.h"
+#include "rangewell/keeping.h"
 #include "rangewell/types.h"
 #include "world/process.h"
 
 namespace rangewell::sim {
 
 struct Call {
-  enum class Kind { kPut, kRead, kStat, kRemove, kClear, kList };
+  enum class Kind { kPut, kRead, kStat, kRemove, kClear, kList, kPin, kPrefetch, kExplain };
 
   // One object of a read.
   struct Piece {
@@ -35,6 +35,8 @@ struct Call {
   uint32_t replicas = 0;             // Put.
   std::optional<Duration> ttl = {};  // Put. It may be set until time passes.
   std::vector<Piece> pieces;
+  std::string prefix = {};  // Clear.
+  Duration pin_for{};
   bool accept_expired = false;
   bool fail_fast = false;  // Read and stat. It may be set until time passes.
 
@@ -44,6 +46,7 @@ struct Call {
   Status status;
   bool yes = false;  // The put stored the object, or the remove found it.
   ObjectInfo info;
+  Explanation explanation = {};           // One of an absent object comes with a miss.
   std::vector<ListedObject> listed = {};  // From all pages.
   uint64_t cleared = 0;
   std::function<void()> then = [] {};  // Runs once the answer has been checked.

@@ -45,7 +45,9 @@ Tenure* History::Committed(const std::string& key, const Version& version) {
   versions.uploads.erase(upload);
   tenure.from = pool_.now();
   // A remove names the version that it found, so one that had ended cannot touch this one.
-  const auto may_touch = [&](const Call* remove) { return remove->end >= tenure.ready; };
+  const auto may_touch = [&](const Call* remove) {
+    return remove->end >= tenure.ready && key.starts_with(remove->prefix);
+  };
   tenure.remove_asked =
       std::ranges::any_of(versions.removes, may_touch) || std::ranges::any_of(clears_, may_touch);
   if (const std::optional<Duration> ttl = tenure.put->ttl) {
@@ -91,13 +93,15 @@ void History::Started(const Call& call) {
     }
   };
   if (!clear) return doom(keys_[call.key]);
-  for (auto& [name, key] : keys_) doom(key);
+  for (auto& [name, key] : keys_) {
+    if (name.starts_with(call.prefix)) doom(key);
+  }
 }
 
 void History::Cleared(const Call& clear) {
   for (auto& [name, key] : keys_) {
     for (Tenure& tenure : key.tenures) {
-      if (tenure.from < clear.start) tenure.End(clear.end);
+      if (tenure.from < clear.start && name.starts_with(clear.prefix)) tenure.End(clear.end);
     }
   }
 }
@@ -172,6 +176,11 @@ const Tenure& History::Latest(const std::string& key) {
   if (!versions.tenures.empty()) return versions.tenures.back();
   if (versions.uploads.empty()) throw std::logic_error("no node has had a version of " + key);
   return versions.uploads.back();
+}
+
+bool History::HasPutInDoubt(const std::string& key) {
+  return std::ranges::any_of(
+      keys_[key].uploads, [](const Tenure& upload) { return !upload.put->ok() && !upload.put->refused(); });
 }
 
 bool History::MayBeReplaced(const Tenure& tenure) {

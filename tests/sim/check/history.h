@@ -86,6 +86,8 @@ class History {
 
   // Whether another put got far enough to take this one's place.
   bool MayBeReplaced(const Tenure& tenure);
+  // Whether a put that was never told so may have taken effect, though no node has committed it.
+  bool HasPutInDoubt(const std::string& key);
 
  private:
   struct Key {

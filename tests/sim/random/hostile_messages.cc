@@ -127,7 +127,8 @@ void HostileMessages::FillRead(const Version& version, wire::Read& read) {
 wire::Message HostileMessages::Any() {
   const Object object = AnyObject();
   wire::Message message =
-      OfType(choose_(3) == 3 ? 1 + choose_(126) : Pick({4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 19, 40, 41, 42}));
+      OfType(choose_(3) == 3 ? 1 + choose_(126)
+                             : Pick({4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 19, 40, 41, 42, 540, 541}));
   if (message.has_write()) message = Write(object);
   if (message.has_small_writes()) {
     std::vector<Object> objects(Pick<size_t>({0, 1, 5, kMaxSmallWrites - 1, kMaxSmallWrites}), OwnObject());
@@ -156,6 +157,13 @@ wire::Message HostileMessages::Any() {
     place.set_replicas(static_cast<uint32_t>(Number()));
     for (uint64_t n = choose_(3); n > 0; --n)
       choose_(1) ? place.add_keep(Address()) : place.add_avoid(Address());
+  }
+  if (message.has_object_call()) {
+    wire::ObjectCall& call = *message.mutable_object_call();
+    call.set_kind(static_cast<wire::ObjectCall::Kind>(Pick({0, 1, 1, 1, 2, 3, 4, 5})));
+    call.set_key(object.key);
+    call.set_pin_ms(Number());
+    call.set_node(Address());
   }
   if (message.has_spread()) {
     message.mutable_spread()->set_key(object.key);

@@ -22,6 +22,7 @@ struct Variant {
   bool bad_disks = false;     // and often crash, and start from copies of any node's.
   bool managed = false;       // Objects expire, and the namespace is listed and cleared.
   bool lost_ledgers = false;  // The ledger is often wiped, or restored with no `init --replace`.
+  bool keeping = false;       // Objects are pinned, prefetched and explained, and prefixes cleared.
 };
 
 inline constexpr uint64_t kFirstHardSeed = 10'000'000;
@@ -29,8 +30,17 @@ inline constexpr uint64_t kFirstSeedWithDisks = 20'000'000;
 inline constexpr uint64_t kFirstSeedWithBadDisks = 25'000'000;
 inline constexpr uint64_t kFirstManagedSeed = 40'000'000;
 inline constexpr uint64_t kFirstSeedWithLostLedgers = 50'000'000;
+inline constexpr uint64_t kFirstKeepingSeed = 60'000'000;
 
 inline Variant VariantOf(uint64_t seed) {
+  if (seed >= kFirstKeepingSeed) {
+    constexpr std::array<uint64_t, 7> kLike = {
+        0,     kFirstHardSeed,      kFirstManagedSeed,     kFirstHardSeed + 1'000,
+        1'000, kFirstSeedWithDisks, kFirstSeedWithBadDisks};
+    Variant variant = VariantOf(kLike[seed % kLike.size()] + (seed - kFirstKeepingSeed) / kLike.size());
+    variant.keeping = true;
+    return variant;
+  }
   if (seed >= kFirstSeedWithLostLedgers) {
     constexpr std::array<uint64_t, 5> kLike = {0, 0, 0, kFirstManagedSeed, kFirstSeedWithBadDisks};
     Variant variant =

@@ -39,7 +39,8 @@ class Workload {
   const Call& PutFiller();
   void Put(const std::string& key);
   void Remove(const std::string& key);
-  void Clear();
+  void Clear(const std::string& prefix = "");
+  void PlanKeeping(Duration span, std::vector<Instant>& changes);
   void ReadEverywhere(const std::string& key, uint64_t percent);
   void Read(const std::string& key);
   Call::Piece PieceOf(const std::string& key);

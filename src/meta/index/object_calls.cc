@@ -1,0 +1,168 @@
+#include "meta/index/object_calls.h"
+
+#include "base/ids.h"
+#include "meta/placement/quotas.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kAwaitHoldersFor = 400ms;  // A client gives its call a second.
+// So that the leaver then finds the others' pins longer than its own, though clocks drift.
+constexpr uint64_t kHandOverMarginMs = 2000;
+
+wire::Order PinOrder(const Entry& entry, uint64_t pin_ms) {
+  wire::Order order = Catalog::OrderFor(wire::Order::PIN, entry.key, entry.version);
+  order.set_pin_ms(pin_ms);
+  return order;
+}
+
+}  // namespace
+
+// One question to each holder. Those that are down are listed, and not asked.
+struct ObjectCalls::Round {
+  struct Holder {
+    NodeId node = 0;
+    std::string address;
+    bool asked = false;
+    std::optional<wire::Response> answer = {};
+
+    bool Said(wire::Answer what) const { return answer && answer->answer() == what; }
+    bool Obeys() const { return Said(wire::OK) || Said(wire::QUEUED); }
+  };
+
+  wire::ObjectCall::Kind kind = wire::ObjectCall::EXPLAIN;
+  std::string key;
+  uint64_t serial = 0;
+  Respond respond;  // Null once it has ended.
+  std::vector<Holder> holders = {};
+  size_t awaited = 0;
+  std::unique_ptr<io::Timer> timer = {};
+};
+
+wire::Message ObjectCalls::AnswerMiss(const std::string& key, const Entry* entry) const {
+  const Fates::Known gone = catalog_.fates().Of(key, entry);
+  wire::Message answer = wire::ResponseMessage(wire::MISS, gone.ToString());
+  wire::Whereabouts& whereabouts = *answer.mutable_response()->mutable_whereabouts();
+  whereabouts.set_fate(gone.fate);
+  if (gone.seconds_ago) whereabouts.set_gone_for_s(*gone.seconds_ago);
+  return answer;
+}
+
+// Half of the quota, shared among the nodes by their memory. No node then needs to know what the others have.
+uint64_t ObjectCalls::BudgetOn(const NodeInfo& node, std::string_view key) const {
+  const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(key));
+  if (quota == 0) return UINT64_MAX;
+  double memory = 1;
+  for (const NodeInfo& each : services_.roster.nodes())
+    memory += each.up() ? static_cast<double>(each.heartbeat.memory()) : 0;
+  const double share = static_cast<double>(node.heartbeat.memory()) / memory;
+  return static_cast<uint64_t>(static_cast<double>(quota) / 2 * share);
+}
+
+void ObjectCalls::Handle(const wire::ObjectCall& call, Entry& entry, const Respond& respond) {
+  const bool pins = call.kind() == wire::ObjectCall::PIN;
+  const auto round = std::make_shared<Round>(call.kind(), entry.key, entry.serial, respond);
+  for (const Copy& copy : entry.copies) {
+    const NodeInfo& node = services_.roster[copy.node];
+    if (copy.state != Copy::kHeld) continue;
+    if (node.up() && node.backlogged())
+      return respond(wire::ResponseMessage(wire::RETRY, "a holder is busy"));
+    round->holders.push_back({copy.node, node.address(), /*asked=*/node.up()});
+    round->awaited += node.up() ? 1 : 0;
+  }
+  if (round->awaited > 0 && pins && !being_pinned_.insert(entry.key).second)
+    return respond(wire::ResponseMessage(wire::RETRY, "another client is pinning it"));
+  if (round->awaited == 0) {
+    return respond(call.kind() == wire::ObjectCall::EXPLAIN
+                       ? Explain(*round, entry, catalog_.UnixMillis())
+                       : wire::ResponseMessage(wire::RETRY, "every node that holds it is down"));
+  }
+
+  // The callbacks keep the round, and each order is answered or fails in the end.
+  round->timer = services_.loop.NewTimer();
+  round->timer->Set(services_.loop.Now() + kAwaitHoldersFor,
+                    lifetime_.Guard([this, &waiting = *round] { End(waiting); }));
+  const auto kind = call.kind() == wire::ObjectCall::PREFETCH ? wire::Order::PREFETCH : wire::Order::LOCATE;
+  for (Round::Holder& holder : round->holders) {
+    if (!holder.asked) continue;
+    wire::Order order =
+        pins ? PinOrder(entry, call.pin_ms()) : Catalog::OrderFor(kind, entry.key, entry.version);
+    if (pins) order.set_pin_budget(BudgetOn(services_.roster[holder.node], entry.key));
+    catalog_.Order(holder.node, std::move(order), [this, round, &holder](Entry*, wire::Response* response) {
+      if (response != nullptr) holder.answer = *response;
+      if (--round->awaited == 0) End(*round);
+    });
+  }
+}
+
+void ObjectCalls::End(Round& round) {
+  const Respond respond = std::exchange(round.respond, nullptr);
+  if (!respond) return;
+  if (round.kind == wire::ObjectCall::PIN) being_pinned_.erase(round.key);
+  const Entry* entry = catalog_.Find(round.key, round.serial);
+  const auto lacks = [](const Round::Holder& holder) { return holder.Said(wire::MISS); };
+  if (entry == nullptr || entry->phase != Entry::kLive || std::ranges::all_of(round.holders, lacks))
+    return respond(wire::ResponseMessage(wire::RETRY, "it has just left its holders"));
+  respond(round.kind == wire::ObjectCall::EXPLAIN ? Explain(round, *entry, catalog_.UnixMillis())
+                                                  : Conclude(round, *entry));
+}
+
+wire::Message ObjectCalls::Explain(const Round& round, const Entry& entry, uint64_t unix_ms) {
+  if (!entry.described) return wire::ResponseMessage(wire::RETRY, "its holders have yet to report");
+  wire::Message answer = wire::ResponseMessage(wire::OK);
+  wire::Whereabouts& whereabouts = *answer.mutable_response()->mutable_whereabouts();
+  whereabouts.set_size(entry.size);
+  if (const uint64_t expires = entry.origin.expires_ms; expires != 0)
+    whereabouts.set_ttl_ms(std::max(expires, unix_ms + 1) - unix_ms);
+  for (const Round::Holder& holder : round.holders) {
+    if (holder.Said(wire::MISS)) continue;
+    wire::Whereabouts::Holder& listed = *whereabouts.add_holders();
+    listed.set_address(holder.address);
+    if (!holder.Said(wire::OK)) continue;
+    listed.set_in_memory(holder.answer->in_memory());
+    listed.set_pinned_ms(holder.answer->pinned_ms());
+  }
+  return answer;
+}
+
+wire::Message ObjectCalls::Conclude(const Round& round, const Entry& entry) {
+  const auto& holders = round.holders;
+  const auto said = [](wire::Answer what) {
+    return [what](const Round::Holder& one) { return one.Said(what); };
+  };
+  const auto was_pinned = [](const Round::Holder& one) {
+    return one.Said(wire::OK) && one.answer->was_pinned();
+  };
+  // A pin that some holder has already is only made longer, so it is not refused for another's sake.
+  if (const auto busy = std::ranges::find_if(holders, said(wire::BUSY));
+      busy != holders.end() && std::ranges::none_of(holders, was_pinned)) {
+    for (const Round::Holder& holder : holders) {
+      if (round.kind == wire::ObjectCall::PIN && holder.Obeys() && services_.roster[holder.node].up())
+        catalog_.Order(holder.node, PinOrder(entry, 0), {});
+    }
+    return wire::ResponseMessage(wire::BUSY, busy->address + ": " + busy->answer->reason());
+  }
+  if (std::ranges::any_of(holders, said(wire::QUEUED)))
+    return wire::ResponseMessage(wire::QUEUED, "it is on its way from a disk");
+  // A copy that is being made may have been told of no pin.
+  const auto left_out = [&](const Copy& copy) {
+    if (!copy.expected() || !services_.roster[copy.node].up()) return false;
+    const auto holder = std::ranges::find(holders, copy.node, &Round::Holder::node);
+    if (holder == holders.end()) return round.kind == wire::ObjectCall::PIN;
+    return !holder->Said(wire::OK) && !holder->Said(wire::BUSY);
+  };
+  if (std::ranges::any_of(entry.copies, left_out) || std::ranges::none_of(holders, said(wire::OK)))
+    return wire::ResponseMessage(wire::RETRY, "a holder has yet to answer, or to make its copy");
+  return wire::ResponseMessage(wire::OK);
+}
+
+void HandPinOver(Catalog& catalog, const Entry& entry, NodeId leaver, const wire::Response* response) {
+  if (response == nullptr || response->answer() != wire::QUEUED || response->pinned_ms() == 0) return;
+  for (const NodeInfo* holder : catalog.Holders(entry)) {
+    if (holder->id != leaver && holder->up())
+      catalog.Order(holder->id, PinOrder(entry, response->pinned_ms() + kHandOverMarginMs), {});
+  }
+}
+
+}  // namespace rangewell::meta

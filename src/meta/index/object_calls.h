@@ -1,0 +1,37 @@
+// The owner's part in explaining, pinning and prefetching an object: it asks or tells the holders, and keeps
+// nothing. A pin is its holders' own state, so no takeover can lose one. See journal/pins.md.
+#pragma once
+
+#include <set>
+
+#include "meta/index/catalog.h"
+
+namespace rangewell::meta {
+
+class ObjectCalls {
+ public:
+  explicit ObjectCalls(Catalog& catalog) : catalog_(catalog), services_(catalog.services()) {}
+
+  // The entry is readable.
+  void Handle(const wire::ObjectCall& call, Entry& entry, const Respond& respond);
+  // `entry` may be null.
+  wire::Message AnswerMiss(const std::string& key, const Entry* entry) const;
+
+ private:
+  struct Round;
+
+  uint64_t BudgetOn(const NodeInfo& node, std::string_view key) const;
+  void End(Round& round);
+  static wire::Message Explain(const Round& round, const Entry& entry, uint64_t unix_ms);
+  wire::Message Conclude(const Round& round, const Entry& entry);
+
+  Catalog& catalog_;
+  Services& services_;
+  std::set<std::string> being_pinned_;  // So that taking one call's pin back ends no other's.
+  Lifetime lifetime_;
+};
+
+// For a holder that was to vacate, and has refused since its replica alone is pinned. Does nothing otherwise.
+void HandPinOver(Catalog& catalog, const Entry& entry, NodeId leaver, const wire::Response* response);
+
+}  // namespace rangewell::meta

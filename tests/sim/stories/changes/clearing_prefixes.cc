@@ -1,0 +1,84 @@
+// A clear of a prefix has the force of any clear, and costs no other key, however many there are.
+#include "stories/ledger/overflow.h"
+
+namespace rangewell::sim {
+namespace {
+
+class ClearingPrefixes : public Story {
+ protected:
+  const Call& Clear(const std::string& prefix) { return sim->Await(sim->Clear(0, 60s, prefix)); }
+
+  // So only the log can say what becomes of them.
+  Program& PutOnOneUnknownNode(const std::vector<std::string>& keys) {
+    Begin({.nodes = 1, .replicas = 1, .shards = 1});
+    for (const std::string& key : keys) sim->Await(sim->Put(0, key, 100));
+    sim->AddNode();
+    sim->AwaitServing();
+    Program& holder = sim->nodes()[0];
+    MakeAbsent(holder);
+    sim->RunFor(5s);
+    RestartMetas();
+    sim->RunFor(15s);
+    return holder;
+  }
+
+  bool Has(const std::string& key) { return sim->Await(sim->Stat(1, key, 20s)).ok(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ClearingPrefixes, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(ClearingPrefixes, TakesOnlyTheKeysThatBeginWithIt) {
+  Begin();
+  for (const char* key : {"a", "a/", "a/1", "a/b/2", "ab", "b/a/"}) Put(key);
+  EXPECT_EQ(Clear("a/").cleared, 3);
+  for (const char* key : {"a", "ab", "b/a/"}) EXPECT_TRUE(Has(key));
+  EXPECT_EQ(Clear("a").cleared, 2);
+  EXPECT_TRUE(Has("b/a/"));
+}
+
+TEST_P(ClearingPrefixes, ARemoveOfAKeyIsNoClearOfThatPrefix) {
+  Program& holder = PutOnOneUnknownNode({"a/", "a/1"});
+  EXPECT_CODE(Remove("a/"), kOk);
+  sim->Resume(holder);
+  sim->RunFor(10s);
+  EXPECT_FALSE(Has("a/"));
+  EXPECT_TRUE(Has("a/1"));
+}
+
+TEST_P(ClearingPrefixes, OutlastsTakeoversAndAnOverflowOfTheLog) {
+  Program& holder = PutOnOneUnknownNode({"ann/1", "ann/2", "bob/x/1", "bob/y/1", "cy1", "cz", "dee/1"});
+  for (const char* prefix : {"ann/", "bob/x", "cy"}) EXPECT_CODE(Clear(prefix), kOk);
+  if (GetParam() % 2 == 0) RestartMetas();
+  ChangeManyOtherKeys(*sim);
+  sim->RunFor(15s);
+  sim->ledger().space = {.quota = 8 * kKiB};
+  for (int i = 0; i < 170; ++i, sim->RunFor(500ms))
+    EXPECT_CODE(Clear("user " + std::to_string(i) + "/"), kOk);
+  sim->ledger().space = {};
+  ASSERT_TRUE(Head("cz").has_base());
+  if (GetParam() > 2) RestartMetas();
+
+  sim->Resume(holder);
+  sim->RunFor(20s);
+  for (const char* key : {"ann/1", "ann/2", "bob/x/1", "cy1"}) EXPECT_FALSE(Has(key)) << key;
+  for (const char* key : {"bob/y/1", "cz", "dee/1"}) EXPECT_TRUE(Has(key)) << key;
+}
+
+TEST_P(ClearingPrefixes, ThoseThatReceiptsCannotTellApartAreRefusedBeforeTheyFillTheLog) {
+  Program& holder = PutOnOneUnknownNode({"users/0/a", "users/kept/a"});
+  sim->ledger().space = {.quota = 8 * kKiB};
+  int cleared = 0;
+  while (cleared < 100 && Clear("users/" + std::to_string(cleared) + "/").ok()) ++cleared;
+  EXPECT_EQ(cleared, 16);
+  ChangeManyOtherKeys(*sim);
+
+  sim->Resume(holder);
+  sim->RunFor(20s);
+  EXPECT_FALSE(Has("users/0/a"));
+  EXPECT_TRUE(Has("users/kept/a"));
+  sim->ledger().space = {.quota = 8 * kKiB};
+  EXPECT_EQ(Clear("users/kept/").cleared, 1);
+}
+
+}  // namespace
+}  // namespace rangewell::sim

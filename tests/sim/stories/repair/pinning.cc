@@ -1,0 +1,152 @@
+// A pinned object stays in memory through floods and faults, and pins keep no put out.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class Pinning : public Story {
+ protected:
+  static constexpr uint64_t kMemory = 20 * kSize;
+
+  const Call& Pin(const std::string& key, Duration span = 1h) { return sim->Await(sim->Pin(0, key, span)); }
+
+  // Turns every node's memory over twice.
+  void Flood() {
+    for (size_t i = 0; i < 40 * sim->nodes().size(); ++i)
+      EXPECT_CODE(sim->Await(sim->Put(0, "flood " + std::to_string(++flooded_), kSize, 20s, 1)), kOk);
+  }
+
+  size_t InMemory(const std::string& key) {
+    return std::ranges::count_if(Holders(key), [&](Program* node) {
+      return node->node->store().Locate(Latest(key).version).in_memory;
+    });
+  }
+
+  void Drain(Program& node) {
+    std::optional<Status> drained;
+    sim->Drain(0, node, 60s, [&](Status status) { drained = std::move(status); });
+    Until([&] { return drained.has_value(); });
+    EXPECT_TRUE(drained && drained->ok());
+  }
+
+ private:
+  int flooded_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Pinning, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(Pinning, LastsForItsTimeOrUntilItIsEnded) {
+  Begin({.nodes = 3, .node_memory = kMemory});
+  for (const char* key : {"long", "short", "ended"}) Put(key), Pin(key, *key == 's' ? 100s : 1h);
+  EXPECT_CODE(Pin("long", 1s), kOk);
+  EXPECT_CODE(Pin("absent"), kMiss);
+  Flood();
+  for (const char* key : {"long", "short", "ended"}) EXPECT_EQ(InMemory(key), 2);
+  EXPECT_CODE(Pin("ended", 0s), kOk);
+  sim->RunFor(100s);
+  Flood();
+  EXPECT_EQ(InMemory("long"), 2);
+  EXPECT_EQ(InMemory("short") + InMemory("ended"), 0);
+  EXPECT_TRUE(Remove("long").yes);
+}
+
+TEST_P(Pinning, OutlastsTakeoversRestartsRepairsAndDrains) {
+  Begin({.nodes = 5, .node_memory = kMemory});
+  Put("k");
+  EXPECT_CODE(Pin("k"), kOk);
+  RestartMetas();
+  sim->AwaitServing();
+  const std::vector<Program*> first = Holders("k");
+  for (Program* holder : first) {
+    sim->StopToRestart(*holder);
+    sim->RunFor(1s);
+    sim->Resume(*holder);
+    sim->AwaitServing();
+  }
+  sim->Kill(*first[0]);
+  Until([&] { return Holders("k").size() == 2; });
+  sim->RunFor(15s);
+  Drain(*first[1]);
+  Flood();
+  EXPECT_EQ(InMemory("k"), 2);
+}
+
+TEST_P(Pinning, ADrainHandsItToAHolderThatWasAway) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  Program &away = sim->nodes()[0], &leaver = sim->nodes()[1];
+  sim->Pause(away);
+  EXPECT_CODE(Pin("k"), kOk);
+  sim->Resume(away);
+  sim->AwaitServing();
+  away.node->store().PinFor(Latest("k").version, 0s, 0);  // The order may have waited in its socket.
+  sim->AddNode(kMemory);
+  sim->AwaitServing();
+  Drain(leaver);
+  Flood();
+  EXPECT_GE(InMemory("k"), 1);
+}
+
+TEST_P(Pinning, ARefusalLeavesNoHolderPinned) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  int pinned = 0;
+  while (Put(std::to_string(pinned)).ok() && Pin(std::to_string(pinned)).ok()) ++pinned;
+  EXPECT_EQ(pinned, 4);  // A fifth would be just over a quarter, in whole blocks.
+  Program& added = sim->AddNode(kMemory);
+  sim->AwaitServing();
+  Put("both", /*replicas=*/2);
+  EXPECT_CODE(Pin("both"), kBusy);
+  sim->RunFor(1s);
+  EXPECT_EQ(added.node->stats().pinned_bytes, 0);
+  Pin("0", 0s);
+  EXPECT_CODE(Pin("both"), kOk);
+}
+
+TEST_P(Pinning, GivesWayOnlyToAPutThatCannotFitBesideIt) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .tokens = GetParam() % 2 == 0});
+  for (const char* key : {"a", "b", "c", "d"}) Put(key), Pin(key);
+  Program& other = sim->StartTenant(
+      "other", sim->shape().tokens ? Pool::CredentialsOfTenant("other", access::Right::kWrite) : nullptr);
+  const auto put = [&](size_t size) {
+    const std::vector<std::byte> data(size);
+    std::optional<bool> stored;
+    other.client->PutAsync(std::to_string(size), {data}, {},
+                           [&](const Result<bool>& result) { stored = result.ok(); });
+    Until([&] { return stored.has_value(); });
+    return stored.value_or(false);
+  };
+  EXPECT_TRUE(put(kMemory / 2));
+  EXPECT_EQ(sim->nodes()[0].node->stats().broken_pins, 0);
+  EXPECT_TRUE(put(kMemory - kSize));
+}
+
+TEST_P(Pinning, AQuotaEvictsTheOthersAndBoundsThePins) {
+  Begin({.nodes = 2, .node_memory = 10 * kMemory});
+  sim->clients()[0].client->SetQuotaAsync(kNamespace, 13 * kSize, 10s, [](const Status&) {});
+  sim->RunFor(3s);
+  int pinned = 0;
+  while (Put(std::to_string(pinned)).ok() && Pin(std::to_string(pinned)).ok()) ++pinned;
+  EXPECT_EQ(pinned, 3);
+  Flood();
+  sim->RunFor(2s);
+  for (int i = 0; i < pinned; ++i) EXPECT_EQ(InMemory(std::to_string(i)), 2);
+  EXPECT_LE(sim->nodes()[0].node->stats().object_bytes + sim->nodes()[1].node->stats().object_bytes,
+            13 * kSize);
+}
+
+TEST_P(Pinning, ItAndAPrefetchBringAnObjectBackFromADisk) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  for (const char* key : {"pinned", "fetched"}) Put(key);
+  for (int i = 0; InMemory("pinned") + InMemory("fetched") > 0; ++i) Put(std::to_string(i));
+  EXPECT_EQ(sim->Await(sim->Explain(0, "fetched")).explanation.holders.at(0).tier, Tier::kDisk);
+  EXPECT_CODE(sim->Await(sim->Prefetch(0, "fetched")), kOk);
+  EXPECT_CODE(Pin("pinned"), kOk);
+  EXPECT_EQ(InMemory("pinned") + InMemory("fetched"), 2);
+  EXPECT_EQ(sim->truth().evictions(), 0);
+  Flood();
+  EXPECT_EQ(InMemory("pinned"), 1);
+  EXPECT_EQ(InMemory("fetched"), 0);
+}
+
+}  // namespace
+}  // namespace rangewell::sim
