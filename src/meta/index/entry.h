@@ -113,9 +113,7 @@ struct Entry : EntryState {
   std::unique_ptr<Budget::Reservation> manifest_charge;
   absl::InlinedVector<Copy, 2> copies;
   ReplicaSet replica_set;
-  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
-                                    boost::intrusive::optimize_size<true>>
-      in_agenda;
+  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> in_agenda;
   std::unique_ptr<RepairQueue::Ticket> repair_ticket;
 
   // The replicas that were written, less those that were evicted, which are not made good.

@@ -60,7 +60,7 @@ class Index {
   // end. `visit` neither finds, adds nor erases, and may be given a passing copy.
   template <typename F>
   std::optional<std::string> ForSome(const std::optional<std::string>& key, size_t most, F visit) const {
-    auto unpacked = Entry();
+    Entry unpacked;
     for (auto next = After(key); next != entries_.end(); ++next) {
       if (next->open() == nullptr) next->packed()->UnpackInto(unpacked);
       visit(std::as_const(next->open() != nullptr ? *next->open() : unpacked));
