@@ -1,6 +1,6 @@
 # promtool test rules alerts_test.yml
 # In each case the job "rangewell-ill" must raise the alert, and the job "rangewell-well" must not.
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, engine_alerts.yml]
 tests:
   - interval: 1m
     input_series:
@@ -222,3 +222,52 @@ tests:
         exp_alerts:
           - exp_labels: {job: rangewell-ill, severity: ticket}
             exp_annotations: {summary: "Objects are evicted within a minute of their last use."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'sglang:rangewell_in_use{job="rangewell-ill", instance="a"}', values: 0x90}
+      - {series: 'vllm:rangewell_in_use{job="rangewell-well", instance="a"}', values: 1x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellEngineOffPool
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, instance: a, severity: ticket}
+            exp_annotations: {summary: "An engine serves without the pool. Its log says why."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'vllm:rangewell_missed_tokens_total{job="rangewell-ill", reason="denied"}', values: 0+100x90}
+      - {series: 'vllm:rangewell_matched_tokens_total{job="rangewell-ill"}', values: 0x90}
+      - {series: 'vllm:rangewell_missed_tokens_total{job="rangewell-well", reason="new"}', values: 0+100x90}
+      - {series: 'vllm:rangewell_missed_tokens_total{job="rangewell-well", reason="timeout"}', values: 0+1x90}
+      - {series: 'vllm:rangewell_matched_tokens_total{job="rangewell-well"}', values: 0+100x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellEngineMissesForFaults
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "Engines compute prompts because the pool is slow, refuses them or has lost nodes."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'vllm:rangewell_failed_saves_total{job="rangewell-ill"}', values: 0+20x90}
+      - {series: 'vllm:rangewell_save_seconds_count{job="rangewell-ill"}', values: 0+100x90}
+      - {series: 'vllm:rangewell_failed_saves_total{job="rangewell-well"}', values: 0+1x90}
+      - {series: 'vllm:rangewell_save_seconds_count{job="rangewell-well"}', values: 0+100x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellEngineSavesFailing
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "Over a tenth of the engines' saves fail."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'vllm:rangewell_failed_pins_total{job="rangewell-ill"}', values: 0+1x90}
+      - {series: 'vllm:rangewell_failed_pins_total{job="rangewell-well"}', values: 5x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellEnginePinsFailing
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "Requests ask for their state to be retained, and it is not."}

@@ -7,6 +7,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - engine_alerts.yml  # These need the engines scraped too, in a job of any name but "rangewell...".
 
 scrape_configs:
   - job_name: rangewell

@@ -24,6 +24,7 @@ import rangewell
 from rangewell.kv import settings
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
+from rangewell.kv.prompt import key_prefix
 from rangewell.kv.throttle import ThrottledLog
 
 _log = init_logger("lmcache.rangewell")
@@ -142,7 +143,7 @@ class RangewellConnector:
             try:
                 deadline = began + timeout + sum(buffer.nbytes for buffer in buffers) / _SLOWEST_RATE
                 shared = [index for index, key in enumerate(keys) if self._is_shared(key)]
-                names = [self._prefix + keys[index] for index in shared]
+                names = [self._name_of(keys[index]) for index in shared]
                 memory = [buffers[index] for index in shared] if buffers else []
                 results = work(self._link.get(deadline), names, memory, deadline) if names else []
                 done = dict(zip(shared, results, strict=True))
@@ -163,6 +164,10 @@ class RangewellConnector:
 
         self._threads[kind].submit(run)
         return number
+
+    def _name_of(self, key: str) -> str:
+        salt = key.split("@", 4)[4:]
+        return (key_prefix(*salt) if any(salt) else "") + self._prefix + key
 
     def _is_shared(self, key: str) -> bool:
         if PRIVATE_MARK in key:

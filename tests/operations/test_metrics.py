@@ -82,9 +82,10 @@ def start_prometheus(tmp_path):
 def test_each_alert_is_tested_and_explained():
     promtool("check", "config", RULES / "prometheus.yml")
     promtool("test", "rules", RULES / "alerts_test.yml")
-    for alert in re.findall(r"alert: (\w+)", (RULES / "alerts.yml").read_text()):
-        assert f"alertname: {alert}" in (RULES / "alerts_test.yml").read_text()
-        assert alert in (ROOT / "docs" / "operations.md").read_text()
+    for rules, page in ("alerts.yml", "operations.md"), ("engine_alerts.yml", "prompts.md"):
+        for alert in re.findall(r"alert: (\w+)", (RULES / rules).read_text()):
+            assert f"alertname: {alert}" in (RULES / "alerts_test.yml").read_text()
+            assert alert in (ROOT / "docs" / page).read_text()
 
 
 def test_prometheus_scrapes_a_pool_and_notices_trouble(start_pool, start_prometheus):

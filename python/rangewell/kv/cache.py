@@ -283,7 +283,11 @@ class PrefixCache:
     ) -> list[rangewell.ObjectInfo | rangewell.Error]:
         # Not from the client's cache, which hears nothing of evictions: a save would skip what has gone.
         answers = self._pool.stat_each(keys, fail_fast=fail_fast, timeout=_left(deadline))
-        failed = [index for index, answer in enumerate(answers) if _is_failure(answer)]
+        failed = [
+            index
+            for index, answer in enumerate(answers)
+            if _is_failure(answer) and not isinstance(answer, rangewell.Denied)
+        ]
         if failed:
             # Keys name their content, so any old placement will do while no meta server answers.
             known = self._pool.stat_each(

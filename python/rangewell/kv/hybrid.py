@@ -74,6 +74,11 @@ def alignment_of(groups: Sequence[Group]) -> int:
     return math.lcm(*(group.block_tokens for group in groups))
 
 
+def chief_of(groups: Sequence[Group]) -> Group:
+    """The one whose objects stand for all, in saying where a prompt is: the first with full attention."""
+    return min(groups, key=lambda group: group.reach is not None)
+
+
 def resumes_anywhere(groups: Sequence[Group]) -> bool:
     """Whether the beginning of a load is of use without its end."""
     return all(group.reach is None for group in groups)
@@ -88,6 +93,7 @@ class HybridCache:
     def __init__(
         self, pool: rangewell.Pool, groups: Sequence[Group], *, code_bf16: bool = coding.BY_DEFAULT
     ) -> None:
+        self._pool = pool
         self._groups = groups
         self._full = [group for group in groups if group.reach is None]
         self._windows = [group for group in groups if group.reach is not None]
@@ -200,6 +206,14 @@ class HybridCache:
             )
         return [tokens // group.layout.block_tokens for group, tokens in stored.items()]
 
+    def pin(self, hit: Hit, seconds: float, *, timeout: float = 15.0) -> None:
+        """Keeps all that the hit needs, as `Pool.pin` does. Raises the first failure."""
+        _raise_first(self._pool.pin([piece.key for piece in hit.pieces], seconds, timeout=timeout))
+
+    def prefetch(self, hit: Hit, *, timeout: float = 30.0) -> None:
+        """Brings all that the hit needs from disks into memory. Raises the first failure."""
+        _raise_first(self._pool.prefetch([piece.key for piece in hit.pieces], timeout=timeout))
+
     def _checkpoints(self, index: Match) -> list[int]:
         """Where earlier requests left checkpoints or parted from this prompt, in rising order."""
         return [piece.stop * self._index.block_tokens for piece in index.pieces]
@@ -228,6 +242,12 @@ class HybridCache:
             start=first_block * group.layout.block_tokens,
             timeout=deadline - time.monotonic(),
         )
+
+
+def _raise_first(outcomes: Sequence[object]) -> None:
+    for outcome in outcomes:
+        if isinstance(outcome, Exception):
+            raise outcome
 
 
 def prompt_for(group: Group, prompt: Prompt, tokens: int) -> Prompt:

@@ -72,6 +72,12 @@ class Link(Generic[T]):
         """Raises rangewell.Error if there is no connection by `deadline`, a `time.monotonic()`."""
         return self._connect(deadline)[1]
 
+    def pool(self) -> rangewell.Pool:
+        """The connection itself, if there is one yet."""
+        if self._connected is None:
+            raise rangewell.Unavailable(f"no connection to {self._settings.pool} yet")
+        return self._connected[0]
+
     def take_lookups(self) -> int:
         """How many keys have been looked up since the last call."""
         if self._connected is None:

@@ -13,6 +13,7 @@ HISTOGRAMS = {
     "load_seconds": "How long a load from Rangewell took.",
     "save_seconds": "How long a save to Rangewell took.",
 }
-IN_USE = "1 while Rangewell is in use, and 0 while it is silent or once the weights may have changed."
+MISSED_TOKENS = "Tokens of whole blocks that neither the engine's own cache nor Rangewell gave, by reason."
+IN_USE = "1 while Rangewell is in use. 0 while it is silent or denies access, or once the engine has left it."
 NO_IDENTITY = "none"  # That of an engine whose release may not use the pool.
 BUCKETS = [0.0005 * 2**power for power in range(16)]

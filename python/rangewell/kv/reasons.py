@@ -1,5 +1,7 @@
 """Why the pool gave less of a prompt than was asked for. docs/prompts.md explains each reason."""
 
+from collections.abc import Sequence
+
 import rangewell
 
 NEW, EVICTED, EXPIRED, REMOVED, NODE_LOST = "new", "evicted", "expired", "removed", "node_lost"
@@ -14,8 +16,7 @@ _HOLDERS_DOWN = "every node that holds it is down"  # Any other lookup is unavai
 def reason_of(error: Exception, *, was_there: bool = False) -> str:
     """`was_there` says that the object has just been matched."""
     if isinstance(error, rangewell.Miss):
-        told = getattr(error, "reason", "")
-        return told if told in GONE else EVICTED if was_there else NEW
+        return error.reason if error.reason in GONE else EVICTED if was_there else NEW
     if isinstance(error, rangewell.Denied):
         return DENIED
     if isinstance(error, rangewell.Corrupt):
@@ -23,3 +24,8 @@ def reason_of(error: Exception, *, was_there: bool = False) -> str:
     if isinstance(error, rangewell.Unavailable) and (was_there or _HOLDERS_DOWN in str(error)):
         return NODE_LOST
     return TIMEOUT if isinstance(error, rangewell.Error) else ERROR
+
+
+def shuts_out(reason: str, failures: Sequence[Exception]) -> bool:
+    """Whether a match shows that the engine can't use the pool at all. `failures` are what it raised."""
+    return reason == DENIED or (reason == ERROR and bool(failures))  # As when its token can't be read.

@@ -7,7 +7,7 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import rangewell
 
@@ -41,9 +41,10 @@ class ThrottledLog:
         )
 
     @contextlib.contextmanager
-    def guard(self, subject: str) -> Iterator[None]:
+    def guard(self, subject: str, also: Callable[[Exception], object] = lambda _: None) -> Iterator[None]:
         """Warns of any exception in place of raising it. An engine can always go on without its cache."""
         try:
             yield
         except Exception as error:
             self.warn(subject, error)
+            also(error)

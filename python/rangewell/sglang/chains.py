@@ -16,7 +16,7 @@ import rangewell
 from rangewell import kv
 from rangewell.kv import coding
 from rangewell.kv.link import seconds_until
-from rangewell.kv.prompt import ID_BYTES
+from rangewell.kv.prompt import ID_BYTES, SHARED_KEYS
 
 _MAX_REMEMBERED_PAGES = 1 << 18  # About 40 MB.
 
@@ -34,12 +34,14 @@ class Chains:
         self._lock = threading.Lock()
         self._objects: collections.OrderedDict[bytes, Ids] = collections.OrderedDict()
 
-    def find(self, keys: Sequence[str], before: Sequence[str], deadline: float) -> kv.Match:
+    def find(
+        self, keys: Sequence[str], before: Sequence[str], deadline: float, prefix: str = SHARED_KEYS
+    ) -> kv.Match:
         """A match whose prompt ends with `keys`, and which reaches at least to the first of them."""
         ids = ids_of(keys)
         seen = self._seen_before(ids[0])
         for lead in dict.fromkeys([ids_of(before) if seen is None else seen, ()]):
-            prompt = kv.Prompt(lead + ids, self.cache.layout.block_tokens)
+            prompt = kv.Prompt(lead + ids, self.cache.layout.block_tokens, prefix)
             match = self.cache.match(prompt, timeout=seconds_until(deadline))
             self._remember_pieces(match)
             if match.blocks >= len(lead):

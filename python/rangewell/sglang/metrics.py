@@ -5,7 +5,8 @@ from typing import Any
 
 from sglang.srt.observability.metrics_collector import StorageMetrics
 
-from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE
+from rangewell.kv import reasons
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE, MISSED_TOKENS
 
 
 class Metrics:
@@ -26,6 +27,9 @@ class Metrics:
         for name, meaning in COUNTERS.items():
             counter = Counter(f"sglang:rangewell_{name}", meaning, labels, registry=None)
             self._observers[name] = counter.labels(**labels).inc
+        missed = Counter("sglang:rangewell_missed_tokens", MISSED_TOKENS, [*labels, "reason"], registry=None)
+        for reason in reasons.ALL:
+            self._observers[f"missed {reason}"] = missed.labels(**labels, reason=reason).inc
         for name, meaning in HISTOGRAMS.items():
             histogram = Histogram(f"sglang:rangewell_{name}", meaning, labels, registry=None, buckets=BUCKETS)
             self._observers[name] = histogram.labels(**labels).observe
@@ -33,6 +37,9 @@ class Metrics:
     def record(self, **observations: float) -> None:
         for name, value in observations.items() if self._enabled else ():
             self._observers[name](value)
+
+    def record_miss(self, reason: str, tokens: int) -> None:
+        self.record(**{f"missed {reason}": tokens})
 
     def record_load(self, pages: int, size: int, seconds: float, failed: bool) -> None:
         self.record(loaded_bytes=size, load_seconds=seconds, failed_loads=failed)

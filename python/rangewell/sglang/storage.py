@@ -22,10 +22,11 @@ from sglang.srt.model_loader.utils import get_resolved_model_impl
 
 import rangewell
 from rangewell import kv
-from rangewell.kv import rotary, settings
+from rangewell.kv import reasons, rotary, settings
+from rangewell.kv.accounts import Account, Accounts
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
-from rangewell.sglang import host
+from rangewell.sglang import host, salts
 from rangewell.sglang.chains import Chains
 from rangewell.sglang.deadlines import LoadDeadlines
 from rangewell.sglang.events import Events
@@ -72,6 +73,7 @@ class RangewellStorage(HiCacheStorage):
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
         self._saves = watched_saves()
+        salts.watch()
         # State from a prefill engine or an external cache may be of other weights, and SGLang does not tell
         # which pages hold that, or were computed on top of it.
         self._knows_origins = not (
@@ -98,6 +100,8 @@ class RangewellStorage(HiCacheStorage):
         chains = partial(Chains, layout=self._layout, code_bf16=self._settings.code_bf16)
         self._link = Link(self._settings, chains, _log)
         self._metrics = Metrics(self._config, model)
+        self._accounts = Accounts(self._link.pool, self._count_miss, _log)
+        self._shut_out = False
         # The first rank's pages stand for those of the others, which SGLang then doesn't ask.
         self.kv_event_shard = self._config.tp_rank
         self.publishes_kv_events = bool(runtime_context.get_observability().kv_events_config)
@@ -122,24 +126,37 @@ class RangewellStorage(HiCacheStorage):
     ) -> PoolTransferResult:
         """The same, and after which of those pages the windows and recurrent layers can resume."""
         result, began = PoolTransferResult.empty(), time.monotonic()
+        account = self._account_of(keys, extra_info)
         if not self._weights.trusted:
+            account.miss(reasons.OFF, account.prompt)
+            self._accounts.settle(account)
             return result
+        failures: list[Exception] = []
+        reason = ""
         with (
-            self._warnings.guard("Rangewell could not match a prompt, so it will be computed"),
+            self._warnings.guard(
+                "Rangewell could not match a prompt, so it will be computed", failures.append
+            ),
             self._link.asking("matches", began + self._settings.match_timeout) as (chains, deadline),
         ):
             match, first = self._find(chains, keys, extra_info, deadline)
+            reason, account.missing_key = match.reason, match.missing_key
             held = {PoolName.KV: match.blocks - first}
             ends = set(range(1, held[PoolName.KV] + 1))
             last_key = match.pieces[-1].key if ends else ""
             for transfer in pool_transfers or ():
-                tails, pages = self._tails[transfer.name], keys[: max(ends, default=0)]
+                tails, pages = self._tails_for(transfer, extra_info), keys[: max(ends, default=0)]
                 own = tails.ends(chains.pool, pages, len(transfer.keys or ()) or 1, deadline)
                 held[transfer.name] = max(own, default=0)
                 ends &= own
                 last_key = tails.last_key(keys[: max(ends)]) if ends else ""
             result = PoolTransferResult(max(ends, default=0), held, sorted(ends))
-        tokens = result.kv_hit_pages * self._layout.block_tokens
+        tokens = account.matched = result.kv_hit_pages * self._layout.block_tokens
+        reason = reasons.reason_of(failures[0]) if failures else reason
+        self._shut_out = reasons.shuts_out(reason, failures)
+        account.miss(reason or reasons.NEW, account.prompt - tokens)
+        account.match_seconds = time.monotonic() - began
+        self._accounts.settle(account)
         if tokens:
             self._deadlines.matched(_details(extra_info).get("request_id"), tokens)
             _log.info("Rangewell matched %d tokens, ending in %s", tokens, last_key)
@@ -151,23 +168,37 @@ class RangewellStorage(HiCacheStorage):
     def batch_get_v1(
         self, keys: list[str], host_indices: torch.Tensor, extra_info: Extra = None
     ) -> list[bool]:
-        size = self._layout.block_tokens
+        size, account, began = self._layout.block_tokens, self._account_of(keys, extra_info), time.monotonic()
+        why = [reasons.TIMEOUT]
+
+        def failed(error: Exception) -> None:
+            why.append(reasons.reason_of(error, was_there=True))
 
         def load(chains: Chains, deadline: float) -> int:
             match, first = self._find(chains, keys, extra_info, deadline)
+            why.append(reasons.EVICTED if match.reason == reasons.NEW else match.reason or reasons.TIMEOUT)
+            account.matched, account.missing_key = match.tokens - first * size, match.missing_key
+            self._accounts.loading(account, [piece for piece in match.pieces if piece.stop > first])
             state = self._memory.pages([0] * first + self._rows(host_indices))
-            good = chains.cache.load(match, state, start=first * size, timeout=seconds_until(deadline))
+            good = chains.cache.load(
+                match, state, start=first * size, timeout=seconds_until(deadline), on_failure=failed
+            )
             self._tell_routers(match.prompt, keys, extra_info)
             return good // size - first
 
         _log.info("Rangewell is loading %d tokens", len(keys) * size)
         loaded = self._load(self._layout, len(keys), extra_info, load)
         _log.info("Rangewell loaded %d of %d tokens", sum(loaded) * size, len(keys) * size)
+        account.loaded, account.load_seconds = sum(loaded) * size, time.monotonic() - began
+        account.miss(why[-1] if self._weights.trusted else reasons.OFF, account.prompt - account.loaded)
+        self._accounts.settle(account)
         return loaded
 
     def batch_get_v2(self, transfers: list[PoolTransfer], extra_info: Extra = None) -> dict[str, list[bool]]:
         def load(transfer: PoolTransfer, chains: Chains, deadline: float) -> int:
-            self._tails[transfer.name].load(chains.pool, transfer.keys, transfer.host_indices, deadline)
+            self._tails_for(transfer, extra_info).load(
+                chains.pool, transfer.keys, transfer.host_indices, deadline
+            )
             return len(transfer.keys)
 
         return {
@@ -197,7 +228,7 @@ class RangewellStorage(HiCacheStorage):
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Extra = None) -> dict[str, list[bool]]:
         def save(transfer: PoolTransfer, chains: Chains, deadline: float) -> int:
-            return self._tails[transfer.name].save(
+            return self._tails_for(transfer, extra_info).save(
                 chains.pool, transfer.keys, transfer.host_indices, deadline
             )
 
@@ -218,7 +249,7 @@ class RangewellStorage(HiCacheStorage):
         _log.warning("Rangewell's pool was not cleared, since other engines share it. Use a new model_id")
 
     def get_stats(self) -> Any:
-        self._metrics.record(in_use=self._weights.trusted and not self._link.suspended)
+        self._metrics.record(in_use=self._weights.trusted and not (self._link.suspended or self._shut_out))
         return self._metrics.take_transfers()
 
     def pending_kv_events(self) -> int:
@@ -233,7 +264,19 @@ class RangewellStorage(HiCacheStorage):
         if self._events:
             self._events.close()
         if hasattr(self, "_link"):  # SGLang also closes a back end that refused to start.
+            self._accounts.close()
             self._link.close()
+
+    def _account_of(self, keys: list[str], extra_info: Extra) -> Account:
+        """SGLang asks only about the pages that it lacks, so an account is of one call."""
+        return Account(str(_details(extra_info).get("request_id", "")), len(keys) * self._layout.block_tokens)
+
+    def _count_miss(self, reason: str, tokens: int) -> None:
+        if self._config.tp_rank == 0:  # Every rank is asked about the same tokens.
+            self._metrics.record_miss(reason, tokens)
+
+    def _tails_for(self, transfer: PoolTransfer, extra_info: Extra) -> Tails:
+        return self._tails[transfer.name].under(salts.prefix_in(_details(extra_info)))
 
     def _tell_routers(self, prompt: kv.Prompt, keys: list[str], extra_info: Extra) -> None:
         if self._events and (described := _details(extra_info).get("kv_event_metadata")):
@@ -273,7 +316,8 @@ class RangewellStorage(HiCacheStorage):
         self, chains: Chains, keys: list[str], extra_info: Extra, deadline: float
     ) -> tuple[kv.Match, int]:
         """The last value is the block of the match's prompt at which `keys` begin."""
-        match = chains.find(keys, (extra_info and extra_info.prefix_keys) or [], deadline)
+        before = (extra_info and extra_info.prefix_keys) or []
+        match = chains.find(keys, before, deadline, salts.prefix_in(_details(extra_info)))
         self._metrics.record(lookups=self._link.take_lookups())
         return match, len(match.prompt.ids) - len(keys)
 

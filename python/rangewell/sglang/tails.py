@@ -4,6 +4,7 @@ SGLang saves it wherever a node of its tree ends, and any of those pages may end
 object of its own.
 """
 
+import copy
 from collections.abc import Sequence
 
 import torch
@@ -11,6 +12,7 @@ import torch
 import rangewell
 from rangewell import kv
 from rangewell.kv.link import seconds_until
+from rangewell.kv.prompt import SHARED_KEYS
 from rangewell.sglang.chains import ids_of
 from rangewell.sglang.saves import Saves
 
@@ -30,6 +32,13 @@ class Tails:
         self._tensors = tensors
         self._page_slots = page_slots
         self._saves = saves
+        self._prefix = SHARED_KEYS
+
+    def under(self, prefix: str) -> "Tails":
+        """The same, for pages whose keys begin so."""
+        tails = copy.copy(self)
+        tails._prefix = prefix
+        return tails
 
     def ends(self, pool: rangewell.Pool, pages: Sequence[str], needed: int, deadline: float) -> set[int]:
         """The longest counts of `pages` whose last `needed` the pool holds."""
@@ -68,7 +77,7 @@ class Tails:
         return self._keys(pages[-1:])[0]
 
     def _keys(self, pages: Sequence[str]) -> list[str]:
-        return [self.layout.key(page) for page in ids_of(pages)]
+        return [self.layout.key(page, self._prefix) for page in ids_of(pages)]
 
     def _rows(self, slots: torch.Tensor) -> list[int]:
         return list((slots[:: self._page_slots] // self._page_slots).tolist())

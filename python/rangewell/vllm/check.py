@@ -96,7 +96,7 @@ def _start(arguments: list[str], complete: Callable[[Mapping[str, Any]], dict[st
         kv_connector_extra_config=complete(ours) | {"always_load": True},
     )
     # No router may take it for an engine that serves.
-    apart = {"served_model_name": ["rangewell-check"], "kv_events_config": None}
+    apart = {"served_model_name": "rangewell-check", "kv_events_config": None}
     options = dataclasses.replace(options, kv_transfer_config=transfer, enable_prefix_caching=True, **apart)
     engine = LLMEngine.from_engine_args(options)
     try:

@@ -6,6 +6,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadat
 
 from rangewell import kv
 from rangewell.vllm.adapters import Adapter
+from rangewell.vllm.wishes import Wishes
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,6 +36,7 @@ class Save:
     ranks: list[int]  # Of several workers with the same state, only one stores it.
     number: int = 0  # A request may be saved several times.
     adapter: Adapter | None = None
+    wishes: Wishes = dataclasses.field(default_factory=Wishes)
 
 
 @dataclasses.dataclass
@@ -58,6 +60,8 @@ class Reports(KVConnectorWorkerMetadata):
     ended: list[int] = dataclasses.field(default_factory=list)
     stopped: bool = False  # The weights may have changed.
     adapters: list[Adapter] = dataclasses.field(default_factory=list)  # Loaded since the last report.
+    # For each load that came up short: its request, the token at which that can be resumed, and the reason.
+    short_loads: list[tuple[str, int, str]] = dataclasses.field(default_factory=list)
 
     def aggregate(self, other: "Reports") -> "Reports":
         return Reports(
@@ -66,4 +70,5 @@ class Reports(KVConnectorWorkerMetadata):
             ended=self.ended + other.ended,
             stopped=self.stopped or other.stopped,
             adapters=self.adapters + other.adapters,
+            short_loads=self.short_loads + other.short_loads,
         )

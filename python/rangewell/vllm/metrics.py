@@ -6,9 +6,15 @@ from typing import Any
 
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
 
-from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE, NO_IDENTITY
+from rangewell.kv import metrics, reasons
+from rangewell.kv.metrics import BUCKETS, HISTOGRAMS, IN_USE, MISSED_TOKENS, NO_IDENTITY
+
+COUNTERS = metrics.COUNTERS | {
+    "failed_pins": "Saves whose state could not be retained as their request asked."
+}
 
 _IN_USE_AS = "in_use "  # The identity follows.
+_MISSED_FOR = "missed_tokens "  # The reason does.
 
 
 class Stats(KVConnectorStats):
@@ -46,6 +52,9 @@ class Recorder:
             self._in_use = in_use
             self.record(**{_IN_USE_AS + identity: int(in_use)})
 
+    def record_miss(self, reason: str, tokens: int) -> None:
+        self.record(**{_MISSED_FOR + reason: tokens})
+
     def record(self, **observations: float) -> None:
         with self._lock:
             for name, value in observations.items():
@@ -73,9 +82,16 @@ class Exporter(KVConnectorPromMetrics):
                 labelnames=self._labelnames,
                 buckets=BUCKETS,
             )
+        self._missed = self._counter_cls(
+            name="vllm:rangewell_missed_tokens",
+            documentation=MISSED_TOKENS,
+            labelnames=[*self._labelnames, "reason"],
+        )
         for labels in self.per_engine_labelvalues.values():
             for metric in self._metrics.values():
                 metric.labels(*labels)  # Shows a zero until something happens.
+            for reason in reasons.ALL:
+                self._missed.labels(*labels, reason)
         self._in_use = self._gauge_cls(
             name="vllm:rangewell_in_use",
             documentation=IN_USE,
@@ -92,6 +108,9 @@ class Exporter(KVConnectorPromMetrics):
             labels = self.per_engine_labelvalues[engine_idx]
             if name.startswith(_IN_USE_AS):
                 self._in_use.labels(*labels, name.removeprefix(_IN_USE_AS)).set(values[-1])
+                continue
+            if name.startswith(_MISSED_FOR):
+                self._missed.labels(*labels, name.removeprefix(_MISSED_FOR)).inc(sum(values))
                 continue
             metric = self._metrics[name].labels(*labels)
             for value in values:

@@ -8,6 +8,7 @@ from vllm.logger import init_logger
 from vllm.v1.request import Request
 
 from rangewell import kv
+from rangewell.kv.naming import prompt_of
 from rangewell.vllm.adapters import Adapter, Adapters
 
 _log = init_logger("vllm.rangewell")
@@ -43,15 +44,9 @@ class Prompts:
 
     def prompt_of(self, request: Request, tokens: int) -> kv.Prompt:
         # vLLM's hashes cover images and embeddings. They cover the cache_salt too, but don't show it.
-        step = self.block_tokens // self.hash_tokens
-        hashes = request.block_hashes[step - 1 : tokens // self.hash_tokens : step]
         adapter = self.adapter_of(request)
-        return kv.Prompt.from_hashes(
-            hashes,
-            self.block_tokens,
-            adapter=adapter.digest if adapter else "",
-            tenant=request.cache_salt or "",
-        )
+        salts = {"adapter": adapter.digest if adapter else "", "tenant": request.cache_salt or ""}
+        return prompt_of(request.block_hashes, self.hash_tokens, self.block_tokens, tokens, **salts)
 
     def adapter_of(self, request: Request) -> Adapter | None:
         return self.adapters.find(request.lora_request)

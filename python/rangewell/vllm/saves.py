@@ -22,6 +22,7 @@ from rangewell.vllm.messages import Part, Reports, Save
 from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.prompts import Prompts, offload_limit
 from rangewell.vllm.settings import Settings
+from rangewell.vllm.wishes import Wishes
 
 _log = init_logger("vllm.rangewell")
 
@@ -33,6 +34,7 @@ _LEAST_TOKENS = 1024
 class _Progress:
     request: Request
     limit: int  # No later token is saved.
+    wishes: Wishes
     saved: int = 0  # The last checkpoint that was given to the workers.
     is_running: bool = False  # Otherwise it may count as computed what has yet to be loaded.
 
@@ -90,7 +92,12 @@ class Saves:
         return since is not None and time.monotonic() < since + self._settings.match_timeout
 
     def request_arrived(self, request: Request) -> None:
-        self._progress[request.request_id] = _Progress(request, offload_limit(request))
+        try:
+            wishes = Wishes.parse(request.kv_transfer_params)
+        except ValueError as mistake:  # A front end without our plug-in let it through.
+            _log.warning("Rangewell saves nothing of %s: %s", request.request_id, mistake)
+            return
+        self._progress[request.request_id] = _Progress(request, offload_limit(request), wishes)
         self._prefilling.add(request.request_id)
 
     def step(self, step: SchedulerOutput, tables_of: Callable[[str], Sequence[list[int]]]) -> list[Save]:
@@ -164,7 +171,9 @@ class Saves:
             # The same ones each time, since a worker keeps a request's saves in order.
             ranks = [equals[hash(request.request_id) % len(equals)] for equals in self._equal_ranks]
             number, adapter = next(self._numbers), self._prompts.adapter_of(request)
-            save = Save(request.request_id, prompt, page_ids, checkpoints, ranks, number, adapter)
+            save = Save(
+                request.request_id, prompt, page_ids, checkpoints, ranks, number, adapter, progress.wishes
+            )
             self._checkpoints.hold(page_ids)
             self._pending[save.number] = _Pending(save, self._workers, self._workers)
             self._pending_of[request.request_id] += 1

@@ -5,10 +5,12 @@ from collections.abc import Sequence
 
 from vllm.config import VllmConfig
 from vllm.distributed.kv_events import EventPublisher
+from vllm.logger import init_logger
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request
 
+from rangewell.kv.directory import Registrar
 from rangewell.kv.hybrid import resumes_anywhere
 from rangewell.vllm import releases
 from rangewell.vllm.admission import Admission
@@ -18,11 +20,14 @@ from rangewell.vllm.loads import Loads
 from rangewell.vllm.media import Media
 from rangewell.vllm.messages import Part, Reports, Transfers
 from rangewell.vllm.metrics import Recorder
+from rangewell.vllm.naming import naming_of
 from rangewell.vllm.origins import Origins
 from rangewell.vllm.pauses import Pauses
 from rangewell.vllm.prompts import Prompts
 from rangewell.vllm.saves import Saves
 from rangewell.vllm.settings import Settings
+
+_log = init_logger("vllm.rangewell")
 
 
 class SchedulerSide:
@@ -56,6 +61,8 @@ class SchedulerSide:
         self._loads_take_fewer_pages = not resumes_anywhere(groups)
         full = [part for parts in ranks for part in parts if part.group.reach is None]
         self._events = Events(settings, full[0], cache.block_pool, publisher) if publisher and full else None
+        naming = naming_of(config, list(dict.fromkeys(groups)), self._prompts)
+        self._registrar = Registrar(settings, naming, _log) if naming and self._role.is_kv_producer else None
 
     @property
     def is_transferring(self) -> bool:
@@ -103,7 +110,7 @@ class SchedulerSide:
         return transfers
 
     def hear(self, reports: Reports, ended_loads: set[str]) -> None:
-        self.loads.ended(ended_loads)
+        self.loads.ended(ended_loads, reports.short_loads)
         self._pauses.loads_ended(ended_loads)
         self.saves.hear(reports)
         self._prompts.adapters.note(reports.adapters)
@@ -111,9 +118,15 @@ class SchedulerSide:
             self._events.hear(self.saves.is_saving, reports.stopped)
         # The workers already refuse every load and save then. This spares requests the attempt.
         self._prompts.stopped |= reports.stopped
-        self._recorder.record_use(self._identity, not (self._prompts.stopped or self.loads.suspended))
+        if reports.stopped and self._registrar:
+            self._registrar.close()
+        # An engine that only saves has no match by which to learn that it is denied.
+        denied = not self._role.is_kv_consumer and self._registrar is not None and self._registrar.denied
+        self._recorder.record_use(self._identity, self.loads.in_use and not (self._prompts.stopped or denied))
 
     def close(self) -> None:
         self.loads.close()
+        if self._registrar:
+            self._registrar.close()
         if self._events:
             self._events.close()

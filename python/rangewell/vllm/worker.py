@@ -13,6 +13,7 @@ from vllm.logger import init_logger
 from vllm.platforms import current_platform
 
 from rangewell import kv
+from rangewell.kv import reasons
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.kv.weights import Weights
@@ -52,7 +53,8 @@ class WorkerSide:
         # Separate threads, so that no load waits behind a save.
         self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load", _unbind)
         self._savers = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-save", _unbind)
-        self._ended_loads: queue.SimpleQueue[tuple[Load, int]] = queue.SimpleQueue()
+        self._ended_loads: queue.SimpleQueue[tuple[Load, int, str]] = queue.SimpleQueue()
+        self._short_loads: list[tuple[str, int, str]] = []
         self._copied_saves: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._ended_saves: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._last_saves: weakref.WeakValueDictionary[str, concurrent.futures.Future[None]]
@@ -82,16 +84,22 @@ class WorkerSide:
 
     def take_ended_loads(self) -> list[tuple[Load, int]]:
         """Each comes with the token at which its request can be resumed."""
-        ended = [self._ended_loads.get() for _ in range(self._ended_loads.qsize())]
-        # The weights may have changed while a load was under way.
-        return [(load, good if self._is_right(load) else load.start) for load, good in ended]
+        ended = []
+        for load, good, reason in [self._ended_loads.get() for _ in range(self._ended_loads.qsize())]:
+            if not self._is_right(load):  # The weights may have changed while it was under way.
+                good, reason = load.start, reasons.OFF
+            if good < load.hit.tokens:
+                self._short_loads.append((load.request_id, good, reason))
+            ended.append((load, good))
+        return ended
 
     def take_reports(self, *, with_parts: bool = False) -> Reports:
         # In this order, so that no save is reported as ended before it is as copied.
         ended = [self._ended_saves.get() for _ in range(self._ended_saves.qsize())]
         copied = [self._copied_saves.get() for _ in range(self._copied_saves.qsize())]
         parts = {self._rank: tuple(self._parts)} if with_parts else {}
-        return Reports(parts, copied, ended, not self._weights.trusted, self.adapters.take_news())
+        short, self._short_loads = self._short_loads, []
+        return Reports(parts, copied, ended, not self._weights.trusted, self.adapters.take_news(), short)
 
     def close(self) -> None:
         self._loaders.shutdown(cancel_futures=True)
@@ -109,20 +117,26 @@ class WorkerSide:
     def _load(self, load: Load, states: Sequence[kv.State], began: float) -> None:
         start, stop = load.start, load.hit.tokens
         _log.info("Rangewell is loading tokens %d to %d for %s", start, stop, load.request_id)
-        good = start
+        good, why = start, [reasons.TIMEOUT]
         with (
-            self._warnings.guard(_LOAD_FAILED),
+            self._warnings.guard(_LOAD_FAILED, lambda error: why.append(reasons.reason_of(error))),
             self._link.asking("loads", began + load.timeout) as (cache, deadline),
         ):
-            good = cache.load(load.hit, states, start=start, timeout=seconds_until(deadline))
+            good = cache.load(
+                load.hit,
+                states,
+                start=start,
+                timeout=seconds_until(deadline),
+                on_failure=lambda error: why.append(reasons.reason_of(error, was_there=True)),
+            )
         size = sum(len(group.blocks_needed(good, start)) * group.layout.block_bytes for group in self.groups)
         self._recorder.record(loaded_bytes=size, load_seconds=time.monotonic() - began)
         _log.info("Rangewell loaded %d of %d tokens for %s", good - start, stop - start, load.request_id)
-        self._end_load(load, good)
+        self._end_load(load, good, why[-1])
 
-    def _end_load(self, load: Load, good: int) -> None:
+    def _end_load(self, load: Load, good: int, reason: str = reasons.ERROR) -> None:
         self._recorder.record(failed_loads=int(good < load.hit.tokens))
-        self._ended_loads.put((load, good))
+        self._ended_loads.put((load, good, reason))
 
     def _save(
         self,
@@ -142,6 +156,7 @@ class WorkerSide:
                 states,
                 save.checkpoints,
                 timeout=seconds_until(deadline),
+                ttl=save.wishes.ttl,
                 on_copied=release_pages,
             )
             size = sum(blocks * g.layout.block_bytes for blocks, g in zip(stored, self.groups, strict=True))
@@ -153,7 +168,18 @@ class WorkerSide:
             saved_bytes=size or 0, failed_saves=int(size is None), save_seconds=time.monotonic() - began
         )
         release_pages()
+        if save.wishes.retain:
+            self._recorder.record(failed_pins=int(size is None or not self._retain(save, deadline)))
         self._ended_saves.put(save.number)
+
+    def _retain(self, save: Save, deadline: float) -> bool:
+        with self._warnings.guard("Rangewell could not retain a request's state"):
+            cache = self._link.get(deadline)
+            hit = cache.match(save.prompt, timeout=seconds_until(deadline))
+            cache.pin(hit, save.wishes.retain, timeout=seconds_until(deadline))
+            _log.info("Rangewell retains %d tokens for %s", hit.tokens, save.request_id)
+            return hit.tokens == save.checkpoints[-1]
+        return False
 
 
 def _unbind() -> None:

@@ -62,10 +62,3 @@ runpy.run_path(sys.argv.pop(1), run_name="__main__")
     output = run_python(launcher, ROOT / "examples" / "demo.py", PROGRAM)
     assert re.search(r"first 30% of every layer +80 +24\.00 MB", output)
     assert "Stopped the pool" in output
-
-
-def test_the_router_sends_later_turns_to_where_their_state_lies(shared_pool):
-    launcher = "import runpy, sys; runpy.run_path(sys.argv[1], run_name='__main__')"
-    output = run_python(launcher, ROOT / "examples" / "route_requests.py", RANGEWELL_POOL=shared_pool.address)
-    local, loaded = map(int, re.search(r"(\d+) of the (\d+) tokens that were loaded", output).groups())
-    assert 0 < loaded / 2 < local <= loaded

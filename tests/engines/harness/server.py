@@ -129,11 +129,12 @@ class Server:
         assert response.is_success, f"{response.text}\n{self.log[-6000:]}"
         return response
 
+    def metrics(self) -> str:
+        return self._http.get("/metrics", follow_redirects=True).text
+
     def metric(self, name: str) -> float:
         """The sum over its labels."""
-        text = self._http.get("/metrics", follow_redirects=True).text
-        return sum(map(float, re.findall(rf"^\w+[:_]{name}(?:{{.*}})? (\S+)", text, re.M)))
+        return sum(map(float, re.findall(rf"^\w+[:_]{name}(?:{{.*}})? (\S+)", self.metrics(), re.M)))
 
     def identity(self) -> str:
-        text = self._http.get("/metrics", follow_redirects=True).text
-        return re.findall(r'rangewell_in_use{.*identity="(\w+)"', text)[0]
+        return re.findall(r'rangewell_in_use{.*identity="(\w+)"', self.metrics())[0]

@@ -6,6 +6,7 @@ a whole number of pages, and its answer is less than one more.
 
 import contextlib
 import dataclasses
+import re
 import time
 from collections.abc import Iterator
 
@@ -15,6 +16,7 @@ from engines.harness.pool_site import SETTINGS, PoolSite, pool_that_is_down
 from engines.harness.sglang_server import PAGE, Generation, SglangServer
 from engines.harness.support import damage, in_one_process, random_tokens
 from local_pool import eventually
+from rangewell import kv
 from rangewell.sglang.storage import RangewellStorage
 
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
@@ -92,6 +94,26 @@ def test_an_engine_that_holds_the_start_of_an_object_finds_the_rest(site):
     generation = site.second.submit(prompt)
     assert generation.tokens == expected
     assert generation.loaded == 400 - PAGE  # The last token is computed, and so its page.
+
+
+def test_a_salts_state_can_be_erased_and_each_miss_has_a_reason(site):
+    def reasons_of(generation: Generation) -> list[str]:
+        return generation.wait_for(r"request=\w+ .* matched=0 loaded=0 missed=624 reason=(\S+)")
+
+    prompt = random_tokens("erased", 640)
+    before = set(site.pool.keys())
+    new = site.first.submit(prompt, cache_salt="alice")
+    new.wait_until_saved(640)
+    assert reasons_of(new) == ["new"]
+    assert set(site.pool.keys()) - before == set(site.pool.keys(kv.key_prefix("alice"))) != set()
+    hit = site.second.submit(prompt, cache_salt="alice")
+    assert (hit.tokens, hit.loaded) == (new.tokens, 624)
+    assert hit.wait_for(r"request=.* loaded=624 missed=0 .* tier=(\S+)") == ["memory"]
+
+    site.second.empty_own_cache()
+    assert site.pool.clear(prefix=kv.key_prefix("alice"))
+    assert reasons_of(site.second.submit(prompt, cache_salt="alice")) == ["removed"]
+    assert re.search(r'rangewell_missed_tokens_total{.*reason="removed".*} 624', site.second.metrics())
 
 
 def test_damaged_state_would_change_the_tokens(site):

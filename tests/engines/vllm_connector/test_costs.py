@@ -19,7 +19,7 @@ GROUP = kv.Group(kv.Layout("model", "uint8", layers=1, bytes_per_token=1, block_
 def test_loads_that_take_longer_than_prefills_are_declined(shared_pool, pool, namespace, monkeypatch):
     kv.PrefixCache(pool, GROUP.layout).save(kv.Prompt.from_hashes([b"a", b"b"], 16), kv.Tensors([bytes(32)]))
     settings = Settings(pool=shared_pool.address, namespace=namespace, match_timeout=PATIENCE)
-    scheduler = Loads(settings, [(Part(GROUP, 0),)], Prompts(16, 16), Recorder())
+    scheduler = Loads(settings, [(Part(GROUP, 0),)], Prompts(16, 16), recorder := Recorder())
     clock, skipped = time.monotonic, [0.0]
     monkeypatch.setattr(time, "monotonic", lambda: clock() + skipped[0])
 
@@ -38,5 +38,8 @@ def test_loads_that_take_longer_than_prefills_are_declined(shared_pool, pool, na
 
     assert serve(b"unknown", 10) == 0
     assert [serve(b"a", 1) for _ in range(4)] == [32] * 4
-    assert [serve(b"a", 100) for _ in range(8)][-1] == 0
+    loads = [serve(b"a", 100) for _ in range(8)]
+    assert loads[-1] == 0
+    missed = {name: sum(each) for name, each in recorder.take().data.items() if name.startswith("missed")}
+    assert missed == {"missed_tokens new": 32, "missed_tokens cheaper_to_compute": 32 * loads.count(0)}
     scheduler.close()
