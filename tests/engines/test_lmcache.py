@@ -1,6 +1,7 @@
 """The plug-in behind LMCache's own adapter, and in a real LMCache server behind real vLLM."""
 
 import contextlib
+import dataclasses
 import json
 import re
 import subprocess
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 import torch
 from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
+from lmcache.v1.distributed.key_codec import encode_storage_key
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
 
@@ -22,6 +24,7 @@ from engines.harness.server import Server
 from engines.harness.support import damage, random_tokens, write_adapter
 from engines.harness.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import contents, eventually
+from rangewell import kv
 from rangewell.lmcache import RangewellConnector
 
 SIZE = 1_000_000  # A batch of these is loaded as several reads.
@@ -121,6 +124,19 @@ def test_two_names_share_no_key_wherever_their_slashes_lie(site):
         assert eventually(one.drain_completions) == [(0, True, "", [True])]
         other.submit_batch_exists(["model"])
         assert eventually(other.drain_completions) == [(0, True, "", [False])]
+
+
+def test_a_salts_chunks_can_be_erased(site):
+    site.heal()
+    adapter = RangewellConnector(pool=site.cluster.address, **UNMARKED)
+    (plain,) = make_object_keys(1)
+    keys = [encode_storage_key(dataclasses.replace(plain, cache_salt=salt)) for salt in ("", "alice", "bob")]
+    adapter.submit_batch_set(keys, [memoryview(bytes(8))] * 3)
+    assert eventually(adapter.drain_completions)[0][1]
+    assert site.pool.clear(prefix=kv.key_prefix("alice")) == 1
+    adapter.submit_batch_exists(keys)
+    assert eventually(adapter.drain_completions)[0][3] == [True, False, True]
+    adapter.close()
 
 
 def test_a_host_whose_gpus_have_amds_own_fp8_shares_nothing_with_others(site, client, monkeypatch):

@@ -2,10 +2,17 @@
 
 import pytest
 
+import rangewell
 from engines.harness.pool_site import SETTINGS
 from engines.harness.support import random_tokens
 from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
 from local_pool import PATIENCE, eventually
+from rangewell.kv import directory
+
+
+def state_in(pool: rangewell.Pool) -> list[str]:
+    """An engine registers its model again by itself."""
+    return [key for key in pool.keys() if not key.startswith(directory.PREFIX)]  # noqa: SIM118
 
 
 @pytest.mark.timeout(900)
@@ -22,9 +29,9 @@ def test_a_reset_clears_the_engines_namespace(release, llama, start_pool, tmp_pa
         assert first.saved() == [384]
         for path in "/pause", "/resume", "/reset_prefix_cache":
             server.post(path)
-        assert list(own.keys())
+        assert state_in(own)
 
         eventually(lambda: server.post("/reset_prefix_cache?reset_external=true").json()["success"])
-        assert (list(own.keys()), list(other.keys())) == ([], ["k"])
+        assert (state_in(own), list(other.keys())) == ([], ["k"])
         again = server.submit(prompt)
         assert (again.tokens, again.loaded(), again.saved()) == (first.tokens, [], [384])
