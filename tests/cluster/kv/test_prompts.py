@@ -209,7 +209,7 @@ def test_a_pinned_prompt_outlasts_a_flood_that_evicts_another(start_pool) -> Non
 
 
 def test_a_prefetch_brings_a_prompt_from_disk(start_pool) -> None:
-    cluster = start_pool(nodes=1, replicas=1, memory="16MiB", disk_size="256MiB", disk_writes_per_day=1e6)
+    cluster = start_pool(nodes=1, replicas=1, memory="16MiB", disk_size="256MiB")
     with cluster.connect() as pool:
         calls, body = Calls(pool), bodies.Body("chat", TOKENS)
         save(pool, TOKENS)
@@ -226,6 +226,7 @@ def engine_called(name: str) -> Iterator[str]:
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
             self.send_response(200)
+            self.send_header("Content-Type", "application/json")
             self.end_headers()
             self.wfile.write(json.dumps({"engine": name, "tokens": TOKENS}).encode())
 

@@ -44,10 +44,14 @@ CASES = {
 }
 
 
-@pytest.mark.parametrize("case", CASES.values(), ids=CASES)
+@pytest.mark.parametrize(
+    "case", CASES.values(), ids=[f"{name}-{case.release}" for name, case in CASES.items()]
+)
 def test_each_engine_hits_the_other_with_the_same_tokens_and_damage_changes_them(
     case, model, cluster, tmp_path
 ):
+    if case.release == "0.33" and case.drafts:
+        pytest.skip("the connector refuses a draft model there")
     settings = {"pool": cluster.address, "always_load": True, **SETTINGS, **case.settings}
     drafts = case.drafts and {"num_speculative_tokens": 2, **case.drafts}
     if drafts and "model" in drafts:
