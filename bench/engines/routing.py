@@ -6,11 +6,13 @@ cores than hosts. Chats go on side by side, and each policy takes its turn with 
 
 import argparse
 import asyncio
+import collections
 import concurrent.futures
 import contextlib
 import json
 import os
 import random
+import re
 import statistics
 import subprocess
 import sys
@@ -76,6 +78,15 @@ def bytes_sent_to_hosts() -> int:
     return sum(int(row[9]) for row in rows if row[0].startswith("host"))
 
 
+async def missed_tokens(http: aiohttp.ClientSession, urls: list[str]) -> collections.Counter[str]:
+    missed: collections.Counter[str] = collections.Counter()
+    for url in urls:
+        text = await (await http.get(f"{url}/metrics")).text()
+        for reason, count in re.findall(r'rangewell_missed_tokens_total{.*reason="(\w+)".*} (\S+)', text):
+            missed[reason] += int(float(count))
+    return missed
+
+
 async def trial(
     flags: argparse.Namespace, urls: list[str], choose: Callable[[int, list[int]], int | None]
 ) -> dict:
@@ -103,24 +114,29 @@ async def trial(
             loads[engine or 0] -= 1
 
     async with aiohttp.ClientSession(raise_for_status=True) as http:
-        await asyncio.gather(*(turn(http, number, number % len(urls)) for number in range(len(chats))))
-        await asyncio.sleep(3)  # For their saves.
+        for first in range(0, len(chats), len(urls)):  # An engine with so few pages drops saves in a crowd.
+            wave = range(first, min(first + len(urls), len(chats)))
+            await asyncio.gather(*(turn(http, number, number % len(urls)) for number in wave))
+            await asyncio.sleep(1.5)  # For their saves.
+        before = await missed_tokens(http, urls)
         sent, began = bytes_sent_to_hosts(), time.monotonic()
         for _ in range(flags.turns):
             order = random.sample(range(len(chats)), len(chats))
             await asyncio.gather(*(later_turn(http, number) for number in order))
+        seconds, missed = time.monotonic() - began, await missed_tokens(http, urls) - before
     return {
         "median_ms": round(1000 * statistics.median(waits)),
         "p90_ms": round(1000 * statistics.quantiles(waits, n=10)[-1]),
-        "requests_per_second": round(len(waits) / (time.monotonic() - began), 2),
+        "requests_per_second": round(len(waits) / seconds, 2),
         "link_mb_per_request": round((bytes_sent_to_hosts() - sent) / len(waits) / 1e6, 1),
+        "missed_tokens": missed,
     }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model", help="a folder, or a name in the local cache of the hub")
-    parser.add_argument("--own-cache", default="100M", help="each engine's own prefix cache")
+    parser.add_argument("--own-cache", default="150M", help="each engine's own prefix cache")
     defaults = {"hosts": 4, "mbit": 1000, "chats": 16, "tokens": 1024, "turns": 3, "at-once": 2, "rounds": 3}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -59,6 +59,10 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def requires_kv_delivery(self) -> bool:
         return False  # A save that is dropped is only a later miss.
 
+    @classmethod
+    def supports_lookahead_block_hashes(cls, kv_transfer_config: Any) -> bool:
+        return True  # In 0.34 that is not the default.
+
     def shutdown(self) -> None:
         for half in (getattr(self, "_scheduler", None), getattr(self, "_worker", None)):
             if half is not None:
