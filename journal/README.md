@@ -165,6 +165,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-loaded-tensors.md](engines-loaded-tensors.md) | Weights are named as the model is given them, in place of their files and those files' times |
 | [engines-sglang-tails.md](engines-sglang-tails.md) | In SGLang, each page of a window and each recurrent state is an object |
 | [engines-kv-events.md](engines-kv-events.md) | Engines poll for what their host's node holds, and tell routers |
+| [engines-releases.md](engines-releases.md) | An untested release serves without the pool, and a self-check says whether to opt in |
+| [engines-prompts.md](engines-prompts.md) | Reasons for misses, salts in keys, how a router finds a prompt, and what routing gains |
 | [engines-serving-benchmark.md](engines-serving-benchmark.md) | Real vLLM servers in turns with Mooncake and LMCache, and the targets that were missed |
 | [engines-sglang-lmcache.md](engines-sglang-lmcache.md) | Coarse objects behind SGLang's pages, and LMCache against Redis and Mooncake |
 | [into-the-gpu.md](into-the-gpu.md) | Streaming to and from a GPU, and what is still untried there |
