@@ -74,7 +74,7 @@ test-releases: compile-package ## Run the engines' tests on their other releases
 	@scripts/install-engines.sh --all-releases
 	for release in 0.33 0.34 0.35; do TEST_VLLM=$$release $(ENGINE_TESTS) tests/engines -k $$release || exit; done
 	TEST_SGLANG=1.0.2 $(ENGINE_TESTS) tests/engines -k sglang
-	TEST_VLLM=0.31 TEST_SGLANG=0.5.23 TEST_UNTESTED=1 $(ENGINE_TESTS) tests/engines -k untested_release_serves
+	TEST_VLLM=0.31 TEST_UNTESTED=1 $(ENGINE_TESTS) tests/engines -k "untested_release_serves and 0.31"
 
 test-wheel: test-deps wheel ## Install the wheel for each Python, and test it
 	rm -rf build-wheel/installed

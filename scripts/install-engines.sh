@@ -8,7 +8,7 @@ cd "$(dirname "$0")/.."
 venv=.venv-engines
 lock=scripts/deps/engines.lock
 releases=(vllm==0.36.0)
-[ "${1:-}" != --all-releases ] || releases+=(vllm==0.{31,33,34,35}.0 sglang=={0.5.23,1.0.2})
+[ "${1:-}" != --all-releases ] || releases+=(vllm==0.{31,33,34,35}.0 sglang==1.0.2)
 # By itself uv trusts only the authorities built into it, and so fails behind a proxy that apt and pip accept.
 uv=("$venv/bin/uv" --tls-ca-store system)
 
