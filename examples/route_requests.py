@@ -22,7 +22,6 @@ from aiohttp import web
 
 MOST_AHEAD = 2  # An engine may have so many more requests under way than the idlest, and still be chosen.
 DISK_WORTH = 0.5  # Of a token in memory.
-ASKING = aiohttp.ClientTimeout(total=1.0)  # A request is routed blindly sooner than it waits longer.
 FOR_TOKENIZING = ("model", "prompt", "messages", "tools", "chat_template_kwargs", "add_generation_prompt")
 
 
@@ -41,9 +40,10 @@ class Engine:
 
 
 class Router:
-    def __init__(self, engines: list[Engine], prompts: str) -> None:
+    def __init__(self, engines: list[Engine], prompts: str, timeout: float) -> None:
         self._engines = engines
         self._prompts = prompts
+        self._timeout = aiohttp.ClientTimeout(total=timeout)
 
     async def open(self, _: web.Application) -> AsyncIterator[None]:
         connector, forever = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout()
@@ -94,7 +94,7 @@ class Router:
             return {}
 
     async def _ask(self, url: str, body: dict[str, Any], headers: dict[str, str]) -> Any:
-        async with self._http.post(url, json=body, headers=headers, timeout=ASKING) as answer:
+        async with self._http.post(url, json=body, headers=headers, timeout=self._timeout) as answer:
             if not answer.ok:
                 raise aiohttp.ClientError(f"{url} answered {await answer.text()}")
             return await answer.json()
@@ -105,8 +105,12 @@ def main() -> None:
     parser.add_argument("engines", nargs="+", type=Engine.parse, metavar="[HOST=]URL")
     parser.add_argument("--prompts", default="http://127.0.0.1:7600", help="where rangewell.prompts listens")
     parser.add_argument("--port", type=int, default=8100)
+    parser.add_argument("--timeout", type=float, default=1.0, help="seconds to wait for it, at most")
     flags = parser.parse_args()
-    router, app = Router(flags.engines, flags.prompts), web.Application(client_max_size=16 << 20)
+    router, app = (
+        Router(flags.engines, flags.prompts, flags.timeout),
+        web.Application(client_max_size=16 << 20),
+    )
     app.cleanup_ctx.append(router.open)
     app.router.add_post("/v1/completions", router.forward)
     app.router.add_post("/v1/chat/completions", router.forward)

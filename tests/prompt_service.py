@@ -52,7 +52,7 @@ def _serving(address: str, *arguments: object, **environment: str) -> Iterator[S
 
 
 def prompts(pool: str, *flags: str, **environment: str) -> contextlib.AbstractContextManager[Service]:
-    address = free_address()
+    address, flags = free_address(), (f"--timeout={PATIENCE}", *flags)
     return _serving(
         address, "-m", "rangewell.prompts", "--pool", pool, "--listen", address, *flags, **environment
     )
@@ -60,5 +60,5 @@ def prompts(pool: str, *flags: str, **environment: str) -> contextlib.AbstractCo
 
 def router(service_url: str, *engines: str) -> contextlib.AbstractContextManager[Service]:
     address = free_address()
-    flags = ["--prompts", service_url, "--port", address.split(":")[1]]
+    flags = ["--prompts", service_url, "--port", address.split(":")[1], f"--timeout={PATIENCE}"]
     return _serving(address, ROOT / "examples/route_requests.py", *flags, *engines)

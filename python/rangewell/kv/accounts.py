@@ -14,7 +14,6 @@ from rangewell.kv.tree import Piece
 # Only a holder knows an object's tier, so that is asked beside the load, of its largest objects alone.
 _OBJECTS_ASKED = 4
 _MAX_WAITING = 64
-_TIMEOUT = 0.5
 _NODES_SHOWN = 6
 
 
@@ -64,11 +63,16 @@ class Accounts:
     """Thread-safe, and no method waits for the pool."""
 
     def __init__(
-        self, pool: Callable[[], rangewell.Pool], count: Callable[[str, int], None], log: logging.Logger
+        self,
+        pool: Callable[[], rangewell.Pool],
+        count: Callable[[str, int], None],
+        timeout: float,
+        log: logging.Logger,
     ) -> None:
         """`count(reason, tokens)` adds to the engine's metrics."""
         self._pool = pool
         self._count = count
+        self._timeout = timeout
         self._log = log
         self._threads = concurrent.futures.ThreadPoolExecutor(2, "rangewell-tiers")
         self._room = threading.Semaphore(_MAX_WAITING)
@@ -93,7 +97,7 @@ class Accounts:
         """A load takes each object from memory, if any holder has it there."""
         tiers = set()
         with contextlib.suppress(rangewell.Error, ValueError):
-            for each in self._pool().explain_many([piece.key for piece in pieces], timeout=_TIMEOUT):
+            for each in self._pool().explain_many([piece.key for piece in pieces], timeout=self._timeout):
                 held = set() if isinstance(each, Exception) else set(each.tiers.values())
                 tiers |= held & {"memory"} or held & {"disk"}
         self._room.release()

@@ -22,25 +22,24 @@ _SLOTS_TRIED = 16
 _COPIES = 2  # They expire at different times, so that one is always there.
 _LIFE = 150, 300  # Seconds.
 _RENEW_EVERY, _RETRY_EVERY = 5.0, 0.5
-_TIMEOUT = 2.0
 _REMEMBERED_FOR = 30.0  # A reader's memory outlasts an eviction.
 _MAX_BYTES = 1 << 22
 
 
-def register(pool: rangewell.Pool, naming: Naming) -> None:
+def register(pool: rangewell.Pool, naming: Naming, timeout: float = 5.0) -> None:
     """If all is in place, this costs a lookup for each copy."""
-    keys = [_register_copy(pool, naming, copy) for copy in range(_COPIES)]
+    keys = [_register_copy(pool, naming, copy, timeout) for copy in range(_COPIES)]
     pool.touch(keys)
 
 
-def _register_copy(pool: rangewell.Pool, naming: Naming, copy: int) -> str:
+def _register_copy(pool: rangewell.Pool, naming: Naming, copy: int, timeout: float) -> str:
     first, mark = int(naming.id, 16) + copy * _SLOTS // _COPIES, naming.id.encode()
     for key in (f"{PREFIX}{slot % _SLOTS}" for slot in range(first, first + _SLOTS_TRIED)):
-        (info,) = pool.stat_many([key], _TIMEOUT)
+        (info,) = pool.stat_many([key], timeout)
         if info is None:
-            if pool.put(key, naming.encode(), _TIMEOUT, attributes=mark, ttl=random.uniform(*_LIFE)):
+            if pool.put(key, naming.encode(), timeout, attributes=mark, ttl=random.uniform(*_LIFE)):
                 return key
-            (info,) = pool.stat_many([key], _TIMEOUT)
+            (info,) = pool.stat_many([key], timeout)
         if info is None or info.attributes == mark:
             return key
     raise rangewell.Busy("this namespace has too many models. Give some of them another")
@@ -81,8 +80,9 @@ class Registrar:
 class Directory:
     """What is registered in a namespace. Thread-safe."""
 
-    def __init__(self, pool: rangewell.Pool) -> None:
+    def __init__(self, pool: rangewell.Pool, timeout: float) -> None:
         self._pool = pool
+        self._timeout = timeout
         self._lock = threading.Lock()
         self._seen: dict[bytes, tuple[Naming, float]] = {}  # By id, with when.
         self._read_at = -float("inf")
@@ -100,14 +100,14 @@ class Directory:
     def _read(self) -> None:
         keys = [f"{PREFIX}{slot}" for slot in range(_SLOTS)]
         seen, failure = dict(self._seen), None
-        for key, info in zip(keys, self._pool.stat_each(keys, _TIMEOUT, fail_fast=True), strict=True):
+        for key, info in zip(keys, self._pool.stat_each(keys, self._timeout, fail_fast=True), strict=True):
             try:
                 if isinstance(info, rangewell.Error):
                     raise info
                 if info.attributes in seen:
                     seen[info.attributes] = seen[info.attributes][0], time.monotonic()
                 elif info.size <= _MAX_BYTES:
-                    data = self._pool.read(key, version=info.version, timeout=_TIMEOUT, fail_fast=True)
+                    data = self._pool.read(key, version=info.version, timeout=self._timeout, fail_fast=True)
                     seen[info.attributes] = Naming.decode(data), time.monotonic()
             except (rangewell.Miss, ValueError):
                 pass

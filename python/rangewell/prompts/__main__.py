@@ -21,6 +21,7 @@ def main() -> int:
     parser.add_argument("--pool", help="the meta servers; by default $RANGEWELL_POOL, or a local pool")
     parser.add_argument("--namespace", default="default", help="that of the engines")
     parser.add_argument("--listen", default="127.0.0.1:7600", metavar="HOST:PORT")
+    parser.add_argument("--timeout", type=float, default=2.0, metavar="SECONDS", help="for a match (2)")
     parser.add_argument("--tls-cert", metavar="FILE", help="serve HTTPS with this certificate")
     parser.add_argument("--tls-key", metavar="FILE")
     # It lets other hosts use a pool that has no secret. It is off because they could then erase any salt that
@@ -28,6 +29,8 @@ def main() -> int:
     # journal/engines-prompts.md.
     parser.add_argument("--insecure", action="store_true", help="beyond loopback too, ask for no token")
     flags = parser.parse_args()
+    if not 0 < flags.timeout <= 3600:
+        parser.error("--timeout must be over 0, and at most 3600")
     try:
         from aiohttp import web
 
@@ -51,7 +54,10 @@ def main() -> int:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     host, port = listener.getsockname()[:2]
     callers = Callers(
-        pool, flags.namespace, tokenless=flags.insecure or ipaddress.ip_address(host).is_loopback
+        pool,
+        flags.namespace,
+        flags.timeout,
+        tokenless=flags.insecure or ipaddress.ip_address(host).is_loopback,
     )
     url = f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
     print(f"Serving the prompts of the namespace {flags.namespace} at {url}", flush=True)

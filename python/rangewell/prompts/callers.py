@@ -15,7 +15,6 @@ MAX_CALLS = 32  # At once, for one token.
 
 _MAX_TOKENS = 64
 _MAX_CONNECTING = 8
-_CONNECT_TIMEOUT = 2.0
 
 
 class Unauthorized(Exception):
@@ -39,11 +38,10 @@ class Caller:
 class Callers:
     """For one event loop."""
 
-    def __init__(self, pool: str, namespace: str, *, tokenless: bool) -> None:
+    def __init__(self, pool: str, namespace: str, timeout: float, *, tokenless: bool) -> None:
         """`tokenless` says whether a caller without a token is passed on to the pool."""
-        self._dial = functools.partial(
-            rangewell.connect, pool, namespace, threads=1, timeout=_CONNECT_TIMEOUT
-        )
+        self._dial = functools.partial(rangewell.connect, pool, namespace, threads=1, timeout=timeout)
+        self._timeout = timeout
         self._tokenless = tokenless
         self._known: collections.OrderedDict[str, Caller] = collections.OrderedDict()  # Oldest use first.
         self._connecting: dict[str, asyncio.Task[Caller]] = {}
@@ -85,5 +83,5 @@ class Callers:
         idle = [each for each, caller in self._known.items() if not caller.under_way]
         for each in idle[: max(len(self._known) + 1 - _MAX_TOKENS, 0)]:
             self._known.pop(each).close()
-        caller = self._known[token] = Caller(Calls(pool))
+        caller = self._known[token] = Caller(Calls(pool, self._timeout))
         return caller

@@ -18,8 +18,7 @@ _log = logging.getLogger("rangewell.prompts")
 
 Answer = dict[str, Any]
 
-_MATCH_TIMEOUT = 2.0
-_TIERS_TIMEOUT = 0.25  # A holder that takes longer is no place to send a request to.
+_HOLDERS_SHARE = 1 / 8  # Of a match's time. A holder that takes longer is no place to send a request to.
 _ERASE_TIMEOUT = 120.0
 _MODELS_AGE, _MODELS_AGE_IF_UNKNOWN = 5.0, 0.1
 _MAX_CACHES = 16
@@ -32,9 +31,11 @@ class UnknownModel(LookupError):
 class Calls:
     """With one caller's rights. Thread-safe."""
 
-    def __init__(self, pool: rangewell.Pool) -> None:
+    def __init__(self, pool: rangewell.Pool, timeout: float) -> None:
+        """`timeout` is for a match."""
         self.pool = pool
-        self._directory = Directory(pool)
+        self._timeout = timeout
+        self._directory = Directory(pool, timeout)
         # A cache remembers chains, and so finds a long chat in one round trip.
         self._cache = functools.lru_cache(_MAX_CACHES)(lambda groups: kv.HybridCache(pool, groups))
 
@@ -85,7 +86,7 @@ class Calls:
         hits = []
         for naming in self._variants(body.model):
             prompt = naming.prompt(body.token_ids, body.cache_salt)
-            hit = self._cache(naming.groups).match(prompt, timeout=_MATCH_TIMEOUT)
+            hit = self._cache(naming.groups).match(prompt, timeout=self._timeout)
             if hit.reason == reasons.DENIED:
                 raise rangewell.Denied("the token does not allow reading in this namespace")
             if hit.reason == reasons.TIMEOUT:
@@ -105,7 +106,9 @@ class Calls:
         """Each token counts once for a host, in the better tier, however many of its nodes have it."""
         pieces, needed = hit.matches[group.layout].pieces, group.blocks_needed(hit.tokens)
         hosts: dict[str, dict[str, int]] = collections.defaultdict(lambda: {"memory": 0, "disk": 0})
-        places = self.pool.explain_many([piece.key for piece in pieces], timeout=_TIERS_TIMEOUT)
+        places = self.pool.explain_many(
+            [piece.key for piece in pieces], timeout=self._timeout * _HOLDERS_SHARE
+        )
         for piece, place in zip(pieces, places, strict=True):
             blocks = min(piece.stop, needed.stop) - max(piece.start, needed.start)
             if blocks > 0 and not isinstance(place, Exception):

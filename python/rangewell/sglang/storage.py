@@ -100,7 +100,7 @@ class RangewellStorage(HiCacheStorage):
         chains = partial(Chains, layout=self._layout, code_bf16=self._settings.code_bf16)
         self._link = Link(self._settings, chains, _log)
         self._metrics = Metrics(self._config, model)
-        self._accounts = Accounts(self._link.pool, self._count_miss, _log)
+        self._accounts = Accounts(self._link.pool, self._count_miss, self._settings.match_timeout, _log)
         self._shut_out = False
         # The first rank's pages stand for those of the others, which SGLang then doesn't ask.
         self.kv_event_shard = self._config.tp_rank

@@ -68,7 +68,7 @@ class Loads:
         self._unsent: list[Load] = []
         self._alignment = alignment_of(groups)
         self._chief = chief_of(groups)
-        self._accounts = Accounts(self._link.pool, recorder.record_miss, _log)
+        self._accounts = Accounts(self._link.pool, recorder.record_miss, settings.match_timeout, _log)
         self._waiting: dict[str, Account] = {}  # Of the requests that have yet to be given pages.
         self._loading: dict[str, _Loading] = {}
         self._shut_out = False

@@ -34,7 +34,7 @@ PROMPT = {"model": "chat", "token_ids": TOKENS}
 
 def save(pool: rangewell.Pool, tokens: list[int], salt: str = "", naming: Naming = NAMING, **options) -> None:
     """As an engine would."""
-    directory.register(pool, naming)
+    directory.register(pool, naming, PATIENCE)
     prompt = naming.prompt(tokens, salt)
     states = [kv.Tensors([bytes(1024 * prompt.tokens)]) for _ in naming.groups]
     kv.HybridCache(pool, naming.groups).save(prompt, states, [prompt.tokens], timeout=PATIENCE, **options)
@@ -84,8 +84,8 @@ def test_a_name_stands_for_every_variant_of_its_model(pool: rangewell.Pool, serv
 def test_models_whose_slots_collide_are_all_found(pool: rangewell.Pool) -> None:
     namings = [dataclasses.replace(NAMING, names=(f"model {index:02}",)) for index in range(40)]
     for naming in namings * 2:
-        directory.register(pool, naming)
-    assert directory.Directory(pool).namings(0) == namings
+        directory.register(pool, naming, PATIENCE)
+    assert directory.Directory(pool, PATIENCE).namings(0) == namings
     assert len(list(pool.keys())) == 2 * len(namings)
 
 
@@ -130,7 +130,9 @@ def test_bad_input_gets_a_clear_error_and_changes_nothing(pool: rangewell.Pool, 
     assert service.ask("match", **PROMPT, cache_salt="alice")["tokens"] == 160
 
 
-@pytest.mark.parametrize("flag", ["--listen=7600", "--pool=no:such:pool", "--tls-key=k", "--namespace="])
+@pytest.mark.parametrize(
+    "flag", ["--listen=7600", "--pool=no:such:pool", "--tls-key=k", "--namespace=", "--timeout=0"]
+)
 def test_so_does_a_bad_flag(flag: str) -> None:
     command = [sys.executable, "-m", "rangewell.prompts", "--pool=127.0.0.1:1", flag]
     result = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
@@ -174,7 +176,7 @@ def test_a_caller_may_do_what_its_own_token_allows(start_pool) -> None:
 
 def test_a_token_has_only_so_many_calls_and_beyond_loopback_one_is_needed(shared_pool: LocalPool) -> None:
     async def crowd(tokenless: bool) -> None:
-        admitting = callers.Callers(shared_pool.address, "default", tokenless=tokenless)
+        admitting = callers.Callers(shared_pool.address, "default", PATIENCE, tokenless=tokenless)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(admitting.close)
             for _ in range(callers.MAX_CALLS):
@@ -211,7 +213,7 @@ def test_a_pinned_prompt_outlasts_a_flood_that_evicts_another(start_pool) -> Non
 def test_a_prefetch_brings_a_prompt_from_disk(start_pool) -> None:
     cluster = start_pool(nodes=1, replicas=1, memory="16MiB", disk_size="256MiB")
     with cluster.connect() as pool:
-        calls, body = Calls(pool), bodies.Body("chat", TOKENS)
+        calls, body = Calls(pool, PATIENCE), bodies.Body("chat", TOKENS)
         save(pool, TOKENS)
         assert calls.match(body)["hosts"] == {"127.0.0.1": {"memory": 160, "disk": 0}}
         flood(pool, 48)

@@ -9,7 +9,7 @@ from engines.harness.pool_site import SETTINGS
 from engines.harness.server import running
 from engines.harness.support import damage, random_tokens
 from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
-from local_pool import eventually
+from local_pool import PATIENCE, eventually
 from rangewell.prompts.bodies import Body
 from rangewell.prompts.calls import Calls
 
@@ -71,8 +71,10 @@ def test_each_engine_hits_the_other_with_the_same_tokens_and_damage_changes_them
             writer.empty_own_cache()  # So its saves have ended.
 
             turn = prompt + answer[:10]  # Its last block was filled by decoding.
-            (served,) = {each["id"] for each in eventually(lambda: Calls(pool).models(Body())["data"])}
-            assert Calls(pool).match(Body(served, turn))["tokens"] == 896
+            (served,) = {
+                each["id"] for each in eventually(lambda: Calls(pool, PATIENCE).models(Body())["data"])
+            }
+            assert Calls(pool, PATIENCE).match(Body(served, turn))["tokens"] == 896
             hit = reader.submit(turn, max_tokens=10)
             assert (hit.tokens, set(hit.loaded())) == (answer[10:], {896})
             reader.empty_own_cache()
