@@ -34,9 +34,11 @@
 | | 1 | 0.360 | 0.146 | 0.413 | 0.718 | 0.880 | 0.968 |
 | | 2 | 0.700 | 0.326 | 0.727 | 0.902 | 0.936 | 0.965 |
 | Agents, blocks | 0.5 | 0.157 | 0.095 | 0.192 | 0.458 | 0.777 | 0.956 |
+| | 1 | 0.419 | 0.206 | 0.475 | 0.784 | 0.915 | 0.959 |
+| | 2 | 0.754 | 0.466 | 0.780 | 0.913 | 0.944 | 0.957 |
 
 Every forecast for twice the size that has a real run is within 5 points, the worst by 4.7. The worst for half is 9 points too low, from the `returning` pool that holds nearly everything.
-The agents' *present* rate is 3 to 5 points above the real one. It is measured, so that is probably the difference between the two windows.
+The agents' *present* rate is 3 to 6 points above the real one. It is measured, so that is probably the difference between the two windows.
 
 ## Wrong guesses
 
