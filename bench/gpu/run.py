@@ -16,6 +16,7 @@ from unittest import mock
 
 import decode
 import first_token
+import prefill
 import torch
 import transfers
 import transformers
@@ -88,12 +89,14 @@ def main() -> None:
         for tokens in lengths:
             by_length[tokens] = transfers.measure(engine, *pools.values(), tokens, args.rounds)
             by_length[tokens] |= decode.measure(decoder, engine, pools["local"], tokens, 3, seconds)
+            by_length[tokens] |= prefill.measure(model, engine, pools["local"], tokens, max(lengths), 3)
             print(tokens, json.dumps(by_length[tokens]), file=sys.stderr)
         for tokens in prefixes:
             first_tokens[tokens] = first_token.measure(model, pools, tokens, rounds=3)
             print(tokens, json.dumps(first_tokens[tokens]), file=sys.stderr)
 
     worse = {"local_over_bus": min, "remote_over_host": min, "save_over_host": min, "decode_slowdown": max}
+    worse |= {"beside_prefill_over_idle": min, "prefill_slowdown": max}
     summary = {name: pick(each[name] for each in by_length.values()) for name, pick in worse.items()}
     summary["pinned_bytes"] = engine.memory.counters().get("pinned_bytes", 0)
     print(json.dumps(summary))

@@ -33,11 +33,13 @@ Result<device::Pipeline*> StartOn(int ordinal, device::Sizes sizes) {
 
 struct PipelineHandle {
   PipelineHandle(int ordinal, std::optional<size_t> chunk_bytes, std::optional<size_t> read_slots,
-                 std::optional<size_t> put_slots, bool decoder)
+                 std::optional<size_t> put_slots, std::optional<size_t> registered_bytes, bool decoder)
       : device(ordinal) {
     const device::Sizes usual;
-    const device::Sizes sizes{chunk_bytes.value_or(usual.chunk_bytes), read_slots.value_or(usual.read_slots),
-                              put_slots.value_or(usual.put_slots)};
+    const device::Sizes sizes{.chunk_bytes = chunk_bytes.value_or(usual.chunk_bytes),
+                              .read_slots = read_slots.value_or(usual.read_slots),
+                              .put_slots = put_slots.value_or(usual.put_slots),
+                              .registered_bytes = registered_bytes.value_or(usual.registered_bytes)};
     Status status;
     WithoutGil([&] {
       try {
@@ -167,9 +169,11 @@ void BindDeviceMemory(nb::module_& module) {
   });
 
   nb::class_<PipelineHandle>(module, "Pipeline")
-      .def(nb::init<int, std::optional<size_t>, std::optional<size_t>, std::optional<size_t>, bool>(),
+      .def(nb::init<int, std::optional<size_t>, std::optional<size_t>, std::optional<size_t>,
+                    std::optional<size_t>, bool>(),
            nb::arg("device"), nb::arg("chunk_bytes") = nb::none(), nb::arg("read_slots") = nb::none(),
-           nb::arg("put_slots") = nb::none(), nb::arg("decoder") = false)
+           nb::arg("put_slots") = nb::none(), nb::arg("registered_bytes") = nb::none(),
+           nb::arg("decoder") = false)
       .def_ro("device", &PipelineHandle::device)
       .def("fence", &PipelineHandle::After, nb::arg("stream").none())
       .def("counters", &PipelineHandle::Counters);

@@ -39,6 +39,7 @@ class Pipeline:
         chunk_bytes: int | None = None,
         read_slots: int | None = None,
         put_slots: int | None = None,
+        registered_bytes: int | None = None,
         decoder: bool = False,
     ) -> None:
         """A `decoder` is the one through which coded objects are read into host memory."""

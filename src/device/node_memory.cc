@@ -22,6 +22,16 @@ void LogRefusal(const Status& status, uint64_t count) {
 
 }  // namespace
 
+bool NodeMemory::HasRoomFor(const View& view) const {
+  uint64_t total = 0;
+  for (const MappingPtr& mapping : view.mappings) {
+    if (!registrations_.contains(mapping)) total += mapping->bytes().size();
+  }
+  if (total == 0) return true;
+  for (const auto& [mapping, registration] : registrations_) total += mapping->bytes().size();
+  return total <= most_bytes_;
+}
+
 std::shared_ptr<void> NodeMemory::Use(View view) {
   for (MappingPtr& mapping : view.mappings) {
     const auto [entry, is_new] = registrations_.try_emplace(mapping);

@@ -16,14 +16,17 @@ namespace rangewell::device {
 class NodeMemory {
  public:
   // `slow_loop` is where the device is called.
-  NodeMemory(Device& device, io::Loop& loop, io::Loop& slow_loop)
-      : device_(device), loop_(loop), slow_loop_(slow_loop) {}
+  NodeMemory(Device& device, io::Loop& loop, io::Loop& slow_loop, uint64_t most_bytes)
+      : device_(device), loop_(loop), slow_loop_(slow_loop), most_bytes_(most_bytes) {}
 
   // False for a while after the device has refused a mapping, when opening a view would be wasted work.
   bool worth_trying() const { return loop_.Now() >= retry_at_; }
 
   // How often the device has refused a mapping. Any thread may ask.
   uint64_t refusals() const { return refusals_; }
+
+  // False if `view` lies in memory that is not registered, and would take the total past the limit.
+  bool HasRoomFor(const View& view) const;
 
   // If the device can copy from all of `view`, returns something that keeps it so, and keeps the view open.
   // Otherwise returns null, and begins to register what is missing.
@@ -39,6 +42,7 @@ class NodeMemory {
   Device& device_;
   io::Loop& loop_;
   io::Loop& slow_loop_;
+  const uint64_t most_bytes_;
   // Null while it is being registered. A mapping is unregistered when the last copy of its value has gone.
   std::map<MappingPtr, std::shared_ptr<const Mapping>> registrations_;
   Time retry_at_ = kLongAgo;

@@ -42,7 +42,7 @@ class Pipeline {
   CopiedBytes copied_;
   io::LoopThreads threads_{2, "device"};
   io::Loop& loop_ = *threads_.loops()[0];
-  NodeMemory node_memory_{*device_, loop_, *threads_.loops()[1]};
+  NodeMemory node_memory_{*device_, loop_, *threads_.loops()[1], sizes_.registered_bytes};
   std::unique_ptr<Path> reads_;
   std::unique_ptr<Path> puts_;
 };

@@ -169,10 +169,11 @@ void StreamedRead::OpenView(Client& client, Chunk& chunk) {
                             options_.fail_fast};
   auto opened = Expect<Result<View>>([this, &chunk, &object](Result<View> view) {
     if (view.ok() && sizes().into_host) return Verified(chunk);
-    if (view.ok()) chunk.view = node_memory_.Use(std::move(*view));
+    const bool usable = view.ok() && node_memory_.HasRoomFor(*view);
+    if (usable) chunk.view = node_memory_.Use(std::move(*view));
     if (chunk.view) return Verified(chunk);
     // If the memory is only not registered yet, later chunks go on asking, so that all of it soon is.
-    if (!view.ok()) object.try_views = false;
+    if (!usable) object.try_views = false;
     ReadIntoSlot(chunk);
   });
   client.OpenViewAsync(object.key, chunk.ranges, options,

@@ -23,6 +23,8 @@ struct Sizes {
   size_t put_slots = 100;          // Two of the largest objects that rangewell.kv makes.
   size_t window_bytes = SIZE_MAX;  // That one read has under way, in at most half of the slots.
   size_t small_chunk_bytes = 0;    // A smaller one is read into the heap: a slot or a view would cost more.
+  // Of the node's memory. If the driver keeps 8 bytes on the GPU for each 4 KiB, this takes 192 MiB there.
+  uint64_t registered_bytes = uint64_t{96} << 30;
   bool into_host = false;  // The processor fills the buffers itself, with no stream and no event to wait for.
 };
 

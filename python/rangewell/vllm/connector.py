@@ -222,10 +222,11 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         self._parts_wanted = connector_metadata.wants_parts
         for save in connector_metadata.saves:
             self._worker.start_save(save)
+        for load in connector_metadata.loads:  # vLLM has by now queued its zeroing and copying of pages.
+            self._worker.start_load(load)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
-        for load in self._get_connector_metadata().loads:
-            self._worker.start_load(load)
+        """vLLM calls this once the step is queued, so a load begun here would wait for all of that step."""
 
     @property
     def supports_transfer_polling(self) -> bool:

@@ -540,6 +540,33 @@ def test_a_load_turns_from_a_stalled_node_on_its_host_to_another(start_pool, dev
             cluster.resume(node)
 
 
+def test_no_more_of_a_node_is_registered_than_the_limit(start_pool, device, monkeypatch):
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
+    cluster = start_pool(nodes=1, replicas=1)
+    with cluster.connect() as pool:
+        cache = kv.PrefixCache(pool, LAYOUT)
+        saved, match = save_from_host(cache), cache.match(PROMPT, timeout=PATIENCE)
+        with pool.view(match.pieces[0].key, [(0, saved.size)], timeout=PATIENCE) as view:
+            needed = min(span.mapping.size for span in view.spans())
+        tensor = device.tensor(np.zeros_like(saved))
+        short, enough = (
+            kv.PagedMemory(
+                list(tensor),
+                pipeline=_native.Pipeline(device.pipeline.device, CHUNK_BYTES, READ_SLOTS, 1, limit),
+            )
+            for limit in (needed - 1, needed)
+        )
+
+        def bytes_from_node(memory: kv.PagedMemory) -> int:
+            tensor[...] = 0
+            assert cache.load(match, memory.pages(range(BLOCKS)), timeout=PATIENCE) == PROMPT.tokens
+            assert np.array_equal(device.fetch(tensor), saved)
+            return memory.counters()["bytes_from_node"]
+
+        eventually(lambda: bytes_from_node(short) + bytes_from_node(enough))
+        assert [bytes_from_node(short) for _ in range(5)] == [0] * 5
+
+
 def test_the_memory_of_a_node_that_has_gone_is_let_go(start_pool, device, monkeypatch):
     def mapped_files() -> set[str]:
         lines = Path("/proc", str(os.getpid()), "maps").read_text().splitlines()
