@@ -30,8 +30,9 @@ SPIN_SECONDS = 1  # vLLM's processes spin for so long after their last step.
 
 
 class Trial:
-    def __init__(self, engines: dict[str, vllm_engines.Engine], model: str) -> None:
+    def __init__(self, engines: dict[str, vllm_engines.Engine], model: str, *, bf16: bool) -> None:
         self.engines = engines
+        self._bf16 = bf16  # How requests happen to be batched can then change an answer.
         self.samples: dict[str, dict[str, list[float]]] = collections.defaultdict(dict)
         self.answers: collections.Counter[str] = collections.Counter()
         self.wrong: collections.Counter[str] = collections.Counter()
@@ -55,7 +56,8 @@ class Trial:
             value = result["median_ttft_ms" if len(prompts) == 1 else "request_throughput"]
             self.samples[figure].setdefault(name, []).append(float(value))
             pairs = zip(result["generated_texts"], results["none"]["generated_texts"], strict=True)
-            self.wrong[name] += sum(answer != right for answer, right in pairs)
+            kind = f"{name}_in_batches" if self._bf16 and len(prompts) > 1 else name
+            self.wrong[kind] += sum(answer != right for answer, right in pairs)
             self.answers[name] += len(prompts)
 
     def _hit_own_cache(self, prompt: str) -> None:
@@ -111,7 +113,7 @@ def main() -> None:
     os.environ.update(VLLM_NO_USAGE_STATS="1", LMCACHE_TRACK_USAGE="false", DO_NOT_TRACK="1")
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as servers:
         engines, pool = vllm_engines.start(servers, Path(folder), args.model, bf16=args.bf16)
-        trial = Trial(engines, args.model)
+        trial = Trial(engines, args.model, bf16=args.bf16)
         warm_up = trial.text(FRESH_TOKENS + TAIL_TOKENS)
         for _ in range(2):
             trial.turns("warm_up", [warm_up])

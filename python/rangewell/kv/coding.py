@@ -14,7 +14,9 @@ from rangewell import _native
 from rangewell.kv.layout import Layout
 from rangewell.kv.prompt import ID_BYTES
 
-BY_DEFAULT = False
+BY_DEFAULT = (
+    True  # The pool holds a third more, and a local load takes a little longer: journal/coding-bf16.md.
+)
 
 _MARK = b"bf16/1"  # Shorter than an id.
 _MADV_FREE = 8  # A Python that was built for an old libc lacks the name.

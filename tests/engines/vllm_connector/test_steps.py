@@ -25,4 +25,4 @@ def test_a_load_does_not_wait_for_the_step_that_it_comes_with(
         with server.decoding(random_tokens("busy", 10), ignore_eos=True):
             hit = server.submit(prompt)
             assert (hit.tokens, hit.loaded()) == (computed.tokens, [640])
-        assert "overtaken" not in server.log
+        assert hit.logged(r"loads (\w+) the model runs") == ["before"]

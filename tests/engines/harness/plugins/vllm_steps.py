@@ -1,34 +1,35 @@
-"""A vLLM plug-in that logs each load that has not begun when the model runs in its step."""
+"""A vLLM plug-in that logs whether each load has begun when the model runs in its step."""
 
-import functools
 import logging
 from typing import Any
+
+import torch
 
 _log = logging.getLogger("vllm.rangewell")
 
 
 def patch() -> None:
-    from vllm.model_executor.models.llama import LlamaForCausalLM
-
     from rangewell.vllm.connector import RangewellConnector
     from rangewell.vllm.worker import WorkerSide
 
-    bind, forward = RangewellConnector.bind_connector_metadata, LlamaForCausalLM.forward
-    start_load = WorkerSide.start_load
-    waiting: list[str] = []
+    bind, start_load = RangewellConnector.bind_connector_metadata, WorkerSide.start_load
+    begun: dict[str, bool] = {}  # The loads of this step.
 
     def note_and_bind(connector: RangewellConnector, transfers: Any) -> None:
-        waiting.extend(load.request_id for load in transfers.loads)
+        begun.clear()
+        begun.update((load.request_id, False) for load in transfers.loads)
         bind(connector, transfers)
 
-    def log_and_forward(model: LlamaForCausalLM, *arguments: Any, **options: Any) -> Any:
-        for request_id in waiting:
-            _log.info("Rangewell's load was overtaken by the model for %s", request_id)
-        return forward(model, *arguments, **options)
-
     def note_and_start(worker: WorkerSide, load: Any) -> None:
-        waiting.remove(load.request_id)
+        begun[load.request_id] = True
         start_load(worker, load)
 
+    def log(*_: object) -> None:
+        while begun:
+            request_id, has_begun = begun.popitem()
+            _log.info(
+                "Rangewell loads %s the model runs for %s", "before" if has_begun else "after", request_id
+            )
+
     RangewellConnector.bind_connector_metadata, WorkerSide.start_load = note_and_bind, note_and_start
-    LlamaForCausalLM.forward = functools.wraps(forward)(log_and_forward)
+    torch.nn.modules.module.register_module_forward_pre_hook(log)
