@@ -28,7 +28,9 @@ bool SharingStream::ChargeForDescriptor() {
 }
 
 io::Moved SharingStream::Write(std::span<const iovec> from) {
-  return Wrote(HasSentAll() ? QueueInline(from, kMaxInlinePerWrite) : 0);
+  if (!HasSentAll()) return Wrote(0);
+  Credit();  // It wakes nobody, and a client that has all the ring again starts from its beginning.
+  return Wrote(QueueInline(from, kMaxInlinePerWrite));
 }
 
 // Lending costs an acknowledgement, and a record for each run.
@@ -116,7 +118,11 @@ void SharingStream::Consumed(size_t bytes) {
   sharing_.bytes_from_rings += bytes;
   uncredited_ += bytes;
   // Each credit may wake the client, so it gets half the ring at a time.
-  if (uncredited_ >= kRingBytes / 2)
+  if (uncredited_ >= kRingBytes / 2) Credit();
+}
+
+void SharingStream::Credit() {
+  if (uncredited_ > 0)
     Queue({.kind = StreamRecord::kCredit, .length = static_cast<uint32_t>(std::exchange(uncredited_, 0))});
 }
 

@@ -30,6 +30,7 @@ class SharingStream final : public transport::RecordStream {
   void Consumed(size_t bytes) override;
   bool HandOver(const Arena::SharedSlab& slab);
   void OfferRing();
+  void Credit();
   bool ChargeForDescriptor();
   bool HasSentAll();
 

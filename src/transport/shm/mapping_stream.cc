@@ -32,6 +32,8 @@ bool MappingStream::AwaitsRecord() const {
 
 size_t MappingStream::QueueInRing(std::span<const iovec> from, size_t offered) {
   const Buffer ring = ring_->bytes();
+  // So that short puts, of which many run at once, touch only a part of each ring, which stays in the caches.
+  if (ring_room_ == ring.size()) ring_position_ = 0;
   const size_t total = std::min({offered, ring_room_, ring.size() - ring_position_});
   Buffer room = ring.subspan(ring_position_, total);
   for (const iovec* buffer = from.data(); !room.empty(); ++buffer) {
