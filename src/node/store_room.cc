@@ -20,6 +20,16 @@ constexpr Duration kPlacesLastFor = 1s;  // In the order of age, for replicas th
 constexpr Duration kFreshFor = 2s;
 constexpr Duration kAskForUsesEvery = 100ms;
 
+// A put makes room for a few more of its size, so that the questions to keepers and the reports to owners
+// share their messages.
+size_t PagesToFreeAtOnce(const Arena& arena, size_t page_count) {
+  constexpr size_t kPuts = 16;
+  constexpr size_t kMemoryOneIn = 1024;
+  constexpr uint64_t kMostBytes = 4 * kMiB;
+  return std::max(page_count, std::min({kPuts * page_count, arena.page_count() / kMemoryOneIn,
+                                        arena.PagesFor(kMostBytes)}));
+}
+
 }  // namespace
 
 bool Store::CouldFit(size_t page_count) const {
@@ -43,7 +53,8 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   if (disk_) disk_->SaveAhead(arrival, page_count, arrival.cause == Arrival::kPut ? kForPut : kForCopy);
   if (!MakeAllowance(arrival, awaited)) return false;
   // The reserve is kept if it can be, but is no reason to refuse an object.
-  while (!WillHaveRoomFor(page_count)) {
+  const bool short_of_room = arrival.cause == Arrival::kPut && !WillHaveRoomFor(page_count);
+  while (!WillHaveRoomFor(short_of_room ? PagesToFreeAtOnce(*arena_, page_count) : page_count)) {
     if (relays_.pages() > relays_.reserve()) {
       if (relays_.Shed()) continue;
       // Their pages come back once their readers have been cut off.
