@@ -136,6 +136,8 @@ test-model: ## Check the model of the metadata protocol on MODEL_SEEDS seeds of 
 	echo 1 10000000 20000000 30000000 40000000 50000000 | tr ' ' '\n' | xargs -P $(JOBS) -I FIRST build-model/metadata-model check FIRST $(MODEL_SEEDS)
 	$(CXX) -std=c++20 -O2 tests/model/receipts.cpp -o build-model/receipts-model
 	build-model/receipts-model 100000
+	$(CXX) -std=c++20 -O2 tests/model/puts.cpp -o build-model/puts-model
+	build-model/puts-model
 	$(CXX) -std=c++20 -O2 tests/model/membership/*.cpp -o build-model/membership-model
 	build-model/membership-model one check 1 $(MODEL_SEEDS)
 

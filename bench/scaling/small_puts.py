@@ -1,6 +1,7 @@
-"""How long a small put takes: alone, beside other threads' puts, and in a `put_many`."""
+"""How long a small put takes: alone, beside other threads' or tasks' puts, and in a `put_many`."""
 
 import argparse
+import asyncio
 import itertools
 import os
 import statistics
@@ -25,15 +26,31 @@ def put_waits(pool: rangewell.Pool, data: bytes, seconds: float) -> list[float]:
     return waits
 
 
+async def puts_per_s_of_tasks(address: str, data: bytes, seconds: float) -> float:
+    async def put_until(end: float) -> int:
+        count = 0
+        while time.monotonic() < end:
+            assert await pool.put(str(next(_keys)), data)
+            count += 1
+        return count
+
+    async with await rangewell.connect_async(address) as pool:
+        began = time.monotonic()
+        counts = await asyncio.gather(*(put_until(began + seconds) for _ in range(BATCH)))
+        return sum(counts) / (time.monotonic() - began)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--metas", type=int, default=1)
+    parser.add_argument("--memory", default="64MiB", help="of each node")
     parser.add_argument("--ledger", default="sqlite")
     parser.add_argument("--bytes", type=int, default=256 << 10)
     parser.add_argument("--seconds", type=float, default=3)
     options = parser.parse_args()
     data = os.urandom(options.bytes)
-    with running_pool(metas=options.metas, ledger=options.ledger) as cluster, cluster.connect() as pool:
+    shape = {"metas": options.metas, "ledger": options.ledger, "memory": options.memory}
+    with running_pool(**shape) as cluster, cluster.connect() as pool:
         put_waits(pool, data, options.seconds)
         for count in 1, 4, 16:
             with ThreadPoolExecutor(count) as threads:
@@ -47,6 +64,9 @@ def main() -> None:
             assert pool.put_many({str(next(_keys)): data for _ in range(BATCH)}) == [True] * BATCH
             batches += 1
         report(**vars(options), put_many=BATCH, puts_per_s=batches * BATCH / (time.monotonic() - began))
+
+        rate = asyncio.run(puts_per_s_of_tasks(cluster.address, data, options.seconds))
+        report(**vars(options), tasks=BATCH, puts_per_s=rate)
 
 
 if __name__ == "__main__":

@@ -354,6 +354,9 @@ void Roster::Answered(NodeInfo& node, uint64_t order, wire::Response& response) 
   *node.heartbeat.mutable_room() = response.node_room();
   node.spare_bytes = response.node_spare();
   if (auto waiting = node.orders.extract(order)) waiting.mapped()(&response);
+  for (const uint64_t further : response.also_answers()) {
+    if (auto waiting = node.orders.extract(further)) waiting.mapped()(&response);
+  }
 }
 
 }  // namespace rangewell::meta

@@ -38,6 +38,22 @@ bool Channel::ReserveForAnswer(size_t bytes) {
 }
 
 void Channel::Send(const Message& message) {
+  QueueDraft();
+  Queue(message);
+}
+
+Message& Channel::Draft() {
+  FlushSoon();
+  return draft_;
+}
+
+void Channel::QueueDraft() {
+  if (draft_.body_case() == Message::BODY_NOT_SET) return;
+  Queue(draft_);
+  draft_.Clear();
+}
+
+void Channel::Queue(const Message& message) {
   if (writer_.queued() > kMaxQueuedBytes) {
     flush_timer_->Set(loop_.Now(), [this] { Close("the peer does not read what it is sent"); });
     return;
@@ -45,11 +61,21 @@ void Channel::Send(const Message& message) {
   const size_t queued = writer_.queued();
   writer_.Add(message);
   CountMessage(Direction::kSent, message.body_case(), writer_.queued() - queued);
+  FlushSoon();
+}
+
+void Channel::FlushSoon() {
   if (!std::exchange(flushing_, true))
     flush_timer_->Set(loop_.Now(), [this] { InTurn(turns_, turns_as_, &Channel::Flush); });
 }
 
+void Channel::FlushLast() {
+  QueueDraft();
+  writer_.Flush(*stream_);
+}
+
 void Channel::Flush() {
+  QueueDraft();
   if (writer_.queued() > kMaxQueuedBytes) return Close("the peer does not read what it is sent");
   switch (writer_.Flush(*stream_)) {
     case Progress::kDone:

@@ -33,13 +33,16 @@ class Channel {
   // Messages sent in one turn of the loop leave together. But unless it takes turns, the end that accepted
   // sends its answers as soon as it has read the requests that had arrived.
   void Send(const Message& message);
+  // A message that can be added to until another is sent, or the turn ends, and so keeps its place among
+  // them. It has no body at first, and must be given one.
+  Message& Draft();
 
   // At the end that accepted: charges the peer for the large part of an answer that is about to be sent,
   // until that has left. False if its tenant has no more to spend.
   [[nodiscard]] bool ReserveForAnswer(size_t bytes);
 
   // For just before destroying it: hands the stream what it will take of the messages that have not left.
-  void FlushLast() { writer_.Flush(*stream_); }
+  void FlushLast();
 
   // Closes the channel whenever nothing has arrived for this long.
   void LimitSilence(Duration limit);
@@ -55,6 +58,9 @@ class Channel {
   void InTurn(FairQueue* queue, uint64_t tenant, void (Channel::*step)());
   void Receive();
   void ReceiveNow();
+  void Queue(const Message& message);
+  void QueueDraft();
+  void FlushSoon();
   void Flush();
   void CheckSilence();
   void Close(const std::string& why);
@@ -69,6 +75,7 @@ class Channel {
   OnClosed on_closed_;
   FrameReader reader_;
   FrameWriter writer_;
+  Message draft_;
   Budget::Reservation answers_;
   bool closed_ = false;
   bool flushing_ = false;

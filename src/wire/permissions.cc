@@ -141,6 +141,7 @@ constexpr FieldLimit kResponse[] = {
     Nested(Response::kFoundAtFieldNumber),
     Nested(Response::kItemFieldNumber, kItem),
     Nested(Response::kNodeRoomFieldNumber),
+    Bytes(Response::kAlsoAnswersFieldNumber, 10 * kMaxOrdersPerResponse),
     Bytes(Response::kKeptFieldNumber, kMaxSparesPerQuestion),
     Bytes(Response::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
     Repeated(kMaxReplicas, Address(Response::kNodesFieldNumber)),

@@ -63,6 +63,16 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   return std::nullopt;
 }
 
+std::optional<wire::Message> Puts::QuotaRefusal(const std::string& key, uint64_t size,
+                                                size_t replicas) const {
+  const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(key));
+  if (quota == 0 || size <= quota / replicas) return std::nullopt;
+  return wire::ResponseMessage(wire::INVALID,
+                               fmt::format("{} replicas of {} bytes exceed the namespace's quota of {} "
+                                           "bytes: raise it with `rangewell quota`",
+                                           replicas, size, quota));
+}
+
 wire::Message Puts::Place(const wire::Place& place, const std::string& writer_host) {
   size_t replicas = place.replicas() != 0 ? place.replicas() : services_.default_replicas;
   if (replicas > kMaxReplicas || place.keep_size() > static_cast<int>(replicas)) {
@@ -82,13 +92,7 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   if (place.has_in_doubt() && reconciler_.WasEvictedYoung(in_doubt))
     return Exists(in_doubt, /*complete=*/true);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
-  if (const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(place.key()));
-      quota != 0 && place.size() > quota / replicas) {
-    return wire::ResponseMessage(wire::INVALID,
-                                 fmt::format("{} replicas of {} bytes exceed the namespace's quota of {} "
-                                             "bytes: raise it with `rangewell quota`",
-                                             replicas, place.size(), quota));
-  }
+  if (auto refusal = QuotaRefusal(place.key(), place.size(), replicas)) return std::move(*refusal);
   wire::Message targets = Choose(place, replicas, writer_host);
   if (targets.response().answer() == wire::OK) services_.begun_puts.Add(place.key(), services_.loop.Now());
   targets.mutable_response()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
@@ -118,10 +122,7 @@ wire::Message Puts::Choose(const wire::Place& place, size_t replicas, const std:
                              .allowed = allowed});
   if (chosen.size() < missing) return WhyTooFewNodes(place, replicas);
   wire::Message targets = wire::ResponseMessage(wire::OK);
-  for (const NodeInfo* node : chosen) {
-    targets.mutable_response()->add_nodes(node->address());
-    targets.mutable_response()->add_incarnations(node->incarnation());
-  }
+  NameNodes(chosen, *targets.mutable_response());
   return targets;
 }
 
@@ -187,6 +188,9 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   services_.begun_puts.Remove(commit.key());
   if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
+  // The writer then asks for nodes, and hears why.
+  if (commit.unplaced() && QuotaRefusal(commit.key(), manifest->size(), commit.holders_size()))
+    return respond(wire::ResponseMessage(wire::RETRY, "the object may exceed its namespace's quota"));
 
   NodeIds holders;
   absl::InlinedVector<std::string_view, 4> domains;
@@ -209,6 +213,8 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   if (catalog_.Find(commit.key(), version) != nullptr)
     return respond(wire::ResponseMessage(wire::INVALID, "the commit names a version that exists"));
 
+  for (NodeId node : commit.unplaced() ? holders : NodeIds())
+    CountGiven(services_.roster[node], manifest->size(), services_.membership.map().members_size());
   Entry& entry = catalog_.Begin(commit.key(), version);
   entry.phase = Entry::kPreparing;
   entry.origin = {catalog_.tenure().NextStamp(), static_cast<uint8_t>(holders.size()),
@@ -322,14 +328,21 @@ void Puts::CommitAll(const PutPtr& put) {
   }
 }
 
-// One holder may have failed, or evicted its replica, before another had committed.
+// One holder may have failed, or evicted its replica, before another had committed. The order that makes a
+// spare is obeyed only for a replica that is published, so it serves as the question.
 void Puts::ConfirmAll(const PutPtr& put) {
-  const Entry* entry = catalog_.Find(put->key, put->serial);
+  Entry* entry = catalog_.Find(put->key, put->serial);
   if (entry == nullptr || AttachmentsOf(put->holders) != put->attachments) return GoLive(put, false);
   const auto count = WhenAll(put->holders.size(), [this, put](bool present) { GoLive(put, present); });
+  Spares& spares = reconciler_.spares();
+  const Copy* keeper = spares.KeeperOfNew(*entry, put->writer_host);
   for (NodeId node : put->holders) {
-    catalog_.Order(node, wire::Order::CONFIRM, *entry,
-                   [count](Entry*, wire::Response* response) { count(Confirms(response)); });
+    Copy* copy = entry->CopyOn(node);
+    const bool spare = keeper != nullptr && copy != nullptr && copy != keeper && spares.CanKeep(*copy);
+    services_.roster.Send(
+        services_.roster[node],
+        spare ? spares.MakeSpare(*entry, *copy, *keeper) : Catalog::OrderFor(wire::Order::CONFIRM, *entry),
+        lifetime_.Guard([count](wire::Response* response) { count(Confirms(response)); }));
   }
 }
 
@@ -362,8 +375,18 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
     return AskToMakeGood(*entry, put->respond);
   entry->seen_together = true;
   services_.reuse.NotePut(put->key, entry->size, entry->origin.expires_ms);
-  reconciler_.spares().Published(*entry, put->writer_host);
-  put->respond(wire::ResponseMessage(wire::OK));
+  wire::Message stored = wire::ResponseMessage(wire::OK);
+  if (entry->size <= kMostUnplacedBytes) {
+    services_.convoy.Suggest(
+        services_.loop, services_.roster, services_.membership.map().members_size(),
+        {.size = entry->size,
+         .count = put->holders.size(),
+         .beside = {},
+         .writer_host = put->writer_host,
+         .allowed = [this](const NodeInfo& node) { return catalog_.TakesPuts(node.id); }},
+        *stored.mutable_response());
+  }
+  put->respond(std::move(stored));
 }
 
 }  // namespace rangewell::meta

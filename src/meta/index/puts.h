@@ -79,6 +79,7 @@ class Puts {
 
   static wire::Message Exists(const Version& version, bool complete = false);
   std::optional<wire::Message> ObstacleTo(const std::string& key);
+  std::optional<wire::Message> QuotaRefusal(const std::string& key, uint64_t size, size_t replicas) const;
   wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
                        const Entry* entry = nullptr);
   bool NodesAreAttaching() const;

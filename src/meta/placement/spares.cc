@@ -27,12 +27,21 @@ bool Spares::CanKeep(const Copy& copy) const {
 }
 
 bool Spares::MayMakeSpares(const Entry& entry) const {
-  return services_.shedding && entry.origin.may_shed && entry.phase == Entry::kLive &&
+  return services_.shedding && entry.origin.may_shed && entry.phase != Entry::kRetiring &&
          std::ranges::count_if(entry.copies, [&](const Copy& copy) { return CanKeep(copy); }) > 1;
 }
 
-void Spares::Published(Entry& entry, const std::string& writer_host) {
-  if (MayMakeSpares(entry)) SpareAllBut(entry, ChooseKeeper(entry, writer_host));
+const Copy* Spares::KeeperOfNew(Entry& entry, const std::string& writer_host) {
+  return MayMakeSpares(entry) && services_.membership.confirmed() ? &ChooseKeeper(entry, writer_host)
+                                                                  : nullptr;
+}
+
+wire::Order Spares::MakeSpare(const Entry& entry, Copy& copy, const Copy& keeper) {
+  copy.role = Copy::kSpare;
+  copy.keeper = keeper.node;
+  wire::Order order = Catalog::OrderFor(wire::Order::SPARE, entry.key, entry.version);
+  order.add_sources(services_.roster[keeper.node].address());
+  return order;
 }
 
 Time Spares::Review(Entry& entry) {
@@ -95,11 +104,7 @@ void Spares::SpareAllBut(Entry& entry, const Copy& keeper) {
   for (Copy& copy : entry.copies) {
     const bool spare = copy.state == Copy::kHeld && copy.role == Copy::kSpare && catalog_.attached(copy.node);
     if (&copy == &keeper || (spare ? copy.keeper == keeper.node : !CanKeep(copy))) continue;
-    copy.role = Copy::kSpare;
-    copy.keeper = keeper.node;
-    wire::Order order = Catalog::OrderFor(wire::Order::SPARE, entry);
-    order.add_sources(services_.roster[keeper.node].address());
-    catalog_.Order(copy.node, std::move(order), {});
+    catalog_.Order(copy.node, MakeSpare(entry, copy, keeper), {});
   }
 }
 

@@ -16,15 +16,17 @@ class Spares {
   Spares(Catalog& catalog, std::function<void(Entry&)> review)
       : catalog_(catalog), services_(catalog.services()), review_(std::move(review)) {}
 
-  // For a put whose holders have all just confirmed that they published it. The writer's host is preferred as
-  // the keeper, since it is the likeliest to read the object.
-  void Published(Entry& entry, const std::string& writer_host);
+  // For a put whose holders have all just said that they published it. Gives the keeper, or null if there are
+  // to be no spares. The writer's host is preferred, since it is the likeliest to read the object.
+  const Copy* KeeperOfNew(Entry& entry, const std::string& writer_host);
+  // The caller sends the order.
+  wire::Order MakeSpare(const Entry& entry, Copy& copy, const Copy& keeper);
+  bool CanKeep(const Copy& copy) const;
 
   // For a live entry whose copies or nodes may have changed. Returns when it should next be looked at.
   Time Review(Entry& entry);
 
  private:
-  bool CanKeep(const Copy& copy) const;
   bool MayMakeSpares(const Entry& entry) const;
   Copy& ChooseKeeper(Entry& entry, const std::string& writer_host);
   void OrderToKeep(Entry& entry, Copy& copy, bool then_spare_the_rest);

@@ -59,16 +59,16 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
     case wire::Order::PREPARE:
       if (!store_.Prepare(order.key(), version, order.digest(), replica_set, origin)) return answer(false);
       prepared_.emplace(shard, version);
-      return answer(true);
+      return AnswerStep(link, id, true);
     case wire::Order::COMMIT:
       prepared_.erase({shard, version});
       if (!store_.Publish(order.key(), version, order.digest(), replica_set, origin)) return answer(false);
       if (order.unmirrored()) on_unmirrored_(link, order.key(), version);
-      return answer(true);
+      return AnswerStep(link, id, true);
     case wire::Order::CONFIRM:
-      return answer(store_.Confirm(order.key(), version, order.digest(), replica_set));
+      return AnswerStep(link, id, store_.Confirm(order.key(), version, order.digest(), replica_set));
     case wire::Order::SPARE:
-      return answer(order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0)));
+      return AnswerStep(link, id, order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0)));
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:
@@ -121,13 +121,29 @@ void Orders::Answer(const Link& link, uint64_t id, wire::Message response) {
   if (id != 0) Respond(link, id, std::move(response));
 }
 
+// The steps of many puts share one response, which has the figures that the first of them saw.
+void Orders::AnswerStep(const Link& link, uint64_t id, bool done) {
+  if (!done || id == 0 || !link.channel ||
+      std::cmp_equal(link.channel->Draft().response().also_answers_size(), kMaxOrdersPerResponse))
+    return Answer(link, id, wire::ResponseMessage(done ? wire::OK : wire::MISS));
+  wire::Message& draft = link.channel->Draft();
+  if (draft.has_response()) return draft.mutable_response()->add_also_answers(id);
+  draft.set_id(id);
+  draft.mutable_response()->set_answer(wire::OK);
+  AddFigures(*draft.mutable_response());
+}
+
 void Orders::Respond(const Link& link, uint64_t id, wire::Message response) {
   response.set_id(id);
-  const StoreStats stats = store_.stats();
-  response.mutable_response()->set_node_used(stats.used);
-  response.mutable_response()->set_node_spare(stats.spare_bytes);
-  SetRoom(response.mutable_response()->mutable_node_room(), store_.room());
+  AddFigures(*response.mutable_response());
   link.Send(response);
+}
+
+void Orders::AddFigures(wire::Response& response) {
+  const StoreStats stats = store_.stats();
+  response.set_node_used(stats.used);
+  response.set_node_spare(stats.spare_bytes);
+  SetRoom(response.mutable_node_room(), store_.room());
 }
 
 void Orders::Drop(const std::string& key, const Version& version) {

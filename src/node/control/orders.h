@@ -35,6 +35,8 @@ class Orders {
 
  private:
   void Answer(const Link& link, uint64_t id, wire::Message response);
+  void AnswerStep(const Link& link, uint64_t id, bool done);
+  void AddFigures(wire::Response& response);
   uint32_t ShardOfKey(const std::string& key) const { return ShardOf(StableHash(key), shards_.size()); }
 
   io::Loop& loop_;
