@@ -34,7 +34,10 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
   } else if (entry == nullptr) {
     if (unheard.awaited) return wait();
   } else if (entry->phase == Entry::kLive) {
-    if (catalog_.StandingOf(*entry) == Catalog::Standing::kUnknown) return wait();
+    // A holder that may be passed by need not be silent, as long as no node may have another version.
+    const bool is_certain = entry->described && catalog_.IsThereToRemove(*entry) && !unheard.leased &&
+                            !catalog_.UnheardOf(nullptr).awaited;
+    if (!is_certain && catalog_.StandingOf(*entry) == Catalog::Standing::kUnknown) return wait();
     if (catalog_.IsThereToRemove(*entry)) {
       wire::Message found = wire::ResponseMessage(wire::EXISTS);
       wire::SetVersion(found.mutable_response()->mutable_version(), entry->version);

@@ -38,12 +38,17 @@ std::string ExplainOrder(RecoveryOptions::Unproved order, const std::vector<std:
 }  // namespace
 
 void Recovery::Plan(const std::function<void(Result<RecoveryPlan>)>& done) {
-  servers_ = {options_.pool_id, options_.servers, options_.dead, options_.credentials};
+  servers_ = {.pool_id = options_.pool_id,
+              .servers = options_.servers,
+              .dead = options_.dead,
+              .credentials = options_.credentials,
+              .mute = std::move(servers_.mute)};
   guess_ = {static_cast<uint32_t>(std::max(loop_.UnixTime() / 1min, int64_t{1})), options_.shards};
   planned_.reset();
   ordered_.clear();
   auto surveyed = [this, done](const Result<Survey>& survey) {
     if (!survey.ok()) return done(survey.status());
+    servers_.mute = survey->mute;
     Result<RecoveryPlan> plan = MakePlan(*survey);
     // The servers may have yet to notice what has only just happened to their ledger.
     if (plan.ok() || std::exchange(has_waited_, true)) return done(std::move(plan));

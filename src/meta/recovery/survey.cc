@@ -98,15 +98,18 @@ void Surveyor::TakeServer(wire::Caller& server, const wire::Message* answer) {
   }
 }
 
-void Surveyor::AskNode(const Run& run, size_t attempt) {
+void Surveyor::AskNode(const RunName& run, size_t attempt) {
   const std::vector<Route>& routes = routes_.at(run);
   const Route& route = routes[(run.second + attempt) % routes.size()];
   wire::Message call;
   call.mutable_roll_call()->set_peer(route.peer);
-  route.server->Call(call, kTimeout, [this, run, attempt](wire::Message* answer) {
+  const bool was_mute = options_.mute.contains(run);
+  const bool is_last = was_mute || attempt + 1 >= std::min(kAttemptsPerNode, routes.size());
+  const Duration timeout = was_mute ? kTimeout / 8 : is_last ? kTimeout : kTimeout / 2;
+  route.server->Call(call, timeout, [this, run, attempt, is_last](wire::Message* answer) {
     const bool answered = answer != nullptr && answer->has_node_roll();
-    if (!answered && attempt + 1 < std::min(kAttemptsPerNode, routes_.at(run).size()))
-      return AskNode(run, attempt + 1);
+    if (!answered && !is_last) return AskNode(run, attempt + 1);
+    if (!answered) survey_.mute.insert(run);
     if (answered) {
       survey_.nodes.push_back({run.first, std::move(*answer->mutable_node_roll()), run.second});
       for (const std::string& server : survey_.nodes.back().roll.servers()) AddServer(server);

@@ -21,6 +21,8 @@ struct RolledNode {
   uint64_t incarnation = 0;
 };
 
+using RunName = std::pair<std::string, uint64_t>;  // A node's address and incarnation.
+
 struct Survey {
   uint64_t pool_id = 0;
   ledger::Page page;
@@ -29,6 +31,7 @@ struct Survey {
   std::set<std::string> refusing;
   std::set<std::string> silent;
   std::vector<RolledNode> nodes;
+  std::set<RunName> mute;  // Servers hear them, but they did not answer.
 };
 
 std::optional<uint64_t> GenerationIn(const ledger::Page& page);  // Its id, if there is a map.
@@ -44,6 +47,7 @@ class Surveyor {
     // As in a RollCall. No server is fenced unless the ledger still has this generation.
     uint32_t fence = 0;
     std::optional<uint64_t> generation = {};
+    std::set<RunName> mute = {};  // As in an earlier survey. They get only a moment.
   };
 
   Surveyor(io::Loop& loop, ledger::Ledger& ledger, Options options, std::function<void(Result<Survey>)> done);
@@ -53,12 +57,11 @@ class Surveyor {
     wire::Caller* server = nullptr;
     uint64_t peer = 0;
   };
-  using Run = std::pair<std::string, uint64_t>;  // A node's address and incarnation.
 
   void AddServer(const std::string& address);
   void AskServer(wire::Caller& server);
   void TakeServer(wire::Caller& server, const wire::Message* answer);
-  void AskNode(const Run& run, size_t attempt);
+  void AskNode(const RunName& run, size_t attempt);
   void Advance();
   void End(Result<Survey> result);
 
@@ -69,8 +72,8 @@ class Surveyor {
   Survey survey_;
   std::map<std::string, wire::Caller> servers_;
   std::deque<std::unique_ptr<io::Timer>> retries_;
-  std::map<Run, std::vector<Route>> routes_;
-  std::deque<Run> unasked_;
+  std::map<RunName, std::vector<Route>> routes_;
+  std::deque<RunName> unasked_;
   size_t servers_awaited_ = 0;
   size_t nodes_awaited_ = 0;
   Lifetime lifetime_;

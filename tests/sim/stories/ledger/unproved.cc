@@ -115,6 +115,21 @@ TEST_P(Unproved, AreMissesWhileTheirNodeRestartsAndStayOutAfterwards) {
   ExpectHeld(version);
 }
 
+TEST_P(Unproved, ANodeWhoseRollNeverArrivesIsWaitedForOnlyOnce) {
+  Begin({.shards = 256});
+  Put("k", /*replicas=*/3);
+  sim->RunFor(5s);
+  for (const Program& meta : sim->metas()) sim->network().narrow.emplace(sim->nodes()[0].id(), meta.id());
+  sim->ReplaceLedger({});
+  sim->RunFor(3s);
+  const Instant began = sim->now();
+  const Result<meta::RecoveryPlan> plan = sim->Recover();
+  ASSERT_TRUE(plan.ok() && plan->step == meta::RecoveryPlan::kReady);
+  EXPECT_LT(sim->now() - began, 4s);
+  sim->network().narrow.clear();
+  Attend();
+}
+
 TEST_P(Unproved, AWipeUndoesNoRemoveWhoseWitnessesHaveRestarted) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();

@@ -84,6 +84,26 @@ TEST_P(WhatChanged, ANodeThatIsBackOnlyAtOtherServersHoldsUpNoRemoveAndBringsNot
   EXPECT_FALSE(holder.Holds(version));
 }
 
+TEST_P(WhatChanged, NorDoesOneThatHasTheOnlyReplica) {
+  Begin({.shards = 1});
+  Program& holder = PutOnAbsentNode("k");
+  Program& owner = Owner("k");
+  const Version version = Latest("k").version;
+  Cut(holder, owner);
+  AddNodeHeardOnlyBy(owner);
+  sim->Resume(holder);
+  Until([&] { return AbsentRuns() == 0; });
+  sim->RunFor(2s);
+
+  const Call& remove = sim->Await(sim->Remove(0, "k", 2s));
+  EXPECT_CODE(remove, kOk);
+  EXPECT_TRUE(remove.yes);
+  EXPECT_EQ(&Owner("k"), &owner);
+  Heal();
+  Until([&] { return holder.node->store().leases().CoverAll(holder.process->Now()); });
+  EXPECT_FALSE(holder.Holds(version));
+}
+
 // Once this owner has synced it, the other servers' leases keep it serving.
 TEST_P(WhatChanged, ButOneThatItsOwnerHasSyncedSinceDoes) {
   Begin({.shards = 1});
