@@ -140,6 +140,7 @@ test-model: ## Check the model of the metadata protocol on MODEL_SEEDS seeds of 
 	build-model/puts-model
 	$(CXX) -std=c++20 -O2 tests/model/membership/*.cpp -o build-model/membership-model
 	build-model/membership-model one check 1 $(MODEL_SEEDS)
+	build-model/membership-model one check 10000000 $(MODEL_SEEDS)
 
 test-planted: all ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
 	$(VENV_PYTHON) tests/planted/plant.py --jobs $(JOBS)

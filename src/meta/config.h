@@ -10,6 +10,8 @@
 namespace rangewell::meta {
 
 struct Config {
+  static constexpr size_t kSentinels = 32;
+
   uint64_t pool_id = 0;
   std::string listen;       // HOST:PORT
   std::string advertise;    // The address that others use. Empty means the one it listens on.
@@ -21,6 +23,7 @@ struct Config {
   std::optional<Duration> outage_limit = {};  // For how long polls may renew leases. 0 turns them off.
   size_t max_connections = SIZE_MAX;          // If the process has too few descriptors for the usual limit.
   size_t open_entries = 32768;                // The rest are packed: see Index.
+  size_t sentinels = kSentinels;              // See Rests.
   access::CredentialsPtr credentials = nullptr;
   std::function<bool()> certificate_expired = [] { return false; };
 };

@@ -148,10 +148,11 @@ void NodeStreams::Closed(uint64_t peer, const std::string& why) {
   parts_.grants.NodeDown();
 }
 
+// A node whose stream rests hears it from its watchers.
 void NodeStreams::AnnounceMembers() {
   for (auto& [peer, stream] : streams_) {
     stream.knows_members = false;
-    heartbeats_.Add(peer);
+    if (stream.node == nullptr || !stream.node->rests()) heartbeats_.Add(peer);
   }
 }
 
@@ -193,7 +194,6 @@ void NodeStreams::SendHeartbeat(uint64_t peer) {
   reply.set_unix_ms(loop_.UnixTime() / 1ms);
   if (!to.apart.empty()) *reply.mutable_admissions() = AdmissionsOf(to.apart, map.admissions());
   if (NodeInfo* node = to.node) {
-    if (!node->pending_uses.empty()) node->pending_uses.SendTo(*to.channel);
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_clock_ns(node->heartbeat_at.time_since_epoch().count());
     parts_.grants.FillHeartbeat(*node, reply);
@@ -202,6 +202,8 @@ void NodeStreams::SendHeartbeat(uint64_t peer) {
       to.has_news = parts_.shards.FillHeartbeat(*node, reply);
     }
     parts_.quotas.FillHeartbeat(*node, reply);
+    parts_.rests.FillHeartbeat(*node, /*busy=*/to.has_news, reply);
+    if (!node->pending_uses.empty()) node->pending_uses.SendTo(*to.channel, node->rests());
   }
   to.channel->Send(message);
 }
@@ -229,17 +231,20 @@ bool NodeStreams::TakeReport(uint64_t peer, wire::Message& message) {
 
 void NodeStreams::TakeUses(const NodeInfo& node, const wire::Uses& uses, bool asks) {
   std::set<NodeId> to_tell;
-  if (asks || !node.pending_uses.empty()) to_tell.insert(node.id);
+  if (asks) to_tell.insert(node.id);
   for (const wire::Uses::Use& use : uses.uses()) {
     if (use.for_holder() == 0) {
-      if (Shard* shard = parts_.shards.ForKey(use.key())) shard->TakeUse(node.id, use);
+      if (Shard* shard = parts_.shards.ForKey(use.key())) shard->TakeUse(node.id, use, to_tell);
     } else if (const NodeInfo* holder = parts_.roster.FindIncarnation(use.for_holder());
                holder != nullptr && holder->up()) {
       parts_.roster[holder->id].pending_uses.Add(wire::VersionOf(use.version()), use.reads(), std::nullopt);
       if (!holder->congested()) to_tell.insert(holder->id);
     }
   }
-  for (const NodeId id : to_tell) parts_.roster[id].pending_uses.SendTo(*parts_.roster[id].channel);
+  for (const NodeId id : to_tell) {
+    NodeInfo& holder = parts_.roster[id];
+    holder.pending_uses.SendTo(*holder.channel, holder.rests());
+  }
 }
 
 void NodeStreams::AddTo(wire::ServerRoll& roll) const {

@@ -7,6 +7,7 @@
 #include "meta/config.h"
 #include "meta/fanout.h"
 #include "meta/placement/quotas.h"
+#include "meta/rests.h"
 #include "meta/shard_set.h"
 #include "meta/views/polls.h"
 
@@ -19,6 +20,7 @@ class NodeStreams {
     Membership& membership;
     Roster& roster;
     Grants& grants;
+    Rests& rests;
     Polls& polls;
     ShardSet& shards;
     Quotas& quotas;

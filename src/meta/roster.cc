@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "meta/views/view_log.h"
+#include "wire/rest.h"
 
 namespace rangewell::meta {
 namespace {
@@ -38,7 +39,8 @@ void Roster::RenewalsWereRead() {
 }
 
 Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
-  return std::max(UnheardForALeaseAt(node), std::min(connected_since(), loop_.Now()) + kLease);
+  const Time listening_since = std::min(connected_since(), node.succeeded() ? informed_since() : loop_.Now());
+  return std::max(UnheardForALeaseAt(node), listening_since + kLease);
 }
 
 Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
@@ -52,7 +54,12 @@ Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
 // It ends a second before the node counts as down, so that the other servers' word is in by then.
 bool Roster::Hears(const NodeInfo& node, Time now) {
   const Time since = now - 2 * kHeartbeatInterval;
-  return node.up() && (node.heartbeat_at > since || node.channel->last_heard() > since);
+  return node.up() && (node.heartbeat_at > since || node.LastHeard(now) > since);
+}
+
+bool Roster::IsOverdue(const NodeInfo& node) const {
+  const Time now = loop_.Now();
+  return node.up() && now > node.LastHeard(now) + kHeartbeatInterval + wire::kHeartbeatSlack;
 }
 
 std::vector<uint64_t> Roster::Heard() const {
@@ -273,6 +280,9 @@ void Roster::Disconnected(NodeInfo& node) {
   std::erase(by_host_[node.host], &node);
   if (by_host_[node.host].empty()) by_host_.erase(node.host);
   node.channel = nullptr;
+  node.heartbeat_at =
+      std::max(node.heartbeat_at, std::min(loop_.Now(), std::exchange(node.presumed_until, kLongAgo)));
+  node.may_rest = false;
   --count_up_;
   ++changes_;
   node.down_since = loop_.Now();

@@ -56,6 +56,10 @@ struct NodeInfo {
   uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.
   Time connected_at = kLongAgo;
   Time heartbeat_at = kLongAgo;
+  // These three are for Rests. The node counts as heard until that time, which is never while it rests.
+  Time presumed_until = kLongAgo;
+  bool may_rest = false;
+  Duration missed_for = {};      // The next heartbeat ends the presumption as of so long ago.
   Time granted = kLongAgo;       // This server's last grant to it counts from no later than this.
   Time leased_until = kLongAgo;  // No lease from this server, by a grant or a poll, runs for longer.
   uint64_t offered_stay = 0;     // That of the grant in this server's last heartbeat, if that had one.
@@ -84,6 +88,8 @@ struct NodeInfo {
   PendingUses pending_uses = {};
 
   bool up() const { return channel != nullptr; }
+  bool rests() const { return presumed_until == kNever; }
+  Time LastHeard(Time now) const { return std::max(channel->last_heard(), std::min(now, presumed_until)); }
   // It has probably ended. That may hasten a repair, but never a miss or a change.
   bool succeeded() const { return !up() && succeeded_at != kNever; }
   bool loses_large_packets() const { return inventories_broken > 2; }
@@ -124,8 +130,9 @@ class Roster {
   void NoteFound() { found_ = loop_.Now(); }
 
   // When the node will have been silent for a whole lease, at the earliest. A server that hears no node may
-  // itself be cut off, so that time does not count. Nor is a node silent while another server hears it,
-  // or before the others have had time to say so.
+  // itself be cut off, so that time does not count, unless another run has since answered at the
+  // node's address. Nor is a node silent while another server hears it, or before the others have had time to
+  // say so.
   Time SilentForALeaseAt(const NodeInfo& node) const;
   // The same, though this server may itself have been cut off.
   Time UnheardForALeaseAt(const NodeInfo& node) const;
@@ -136,6 +143,7 @@ class Roster {
   void RenewalsWereRead();
   // Whether another server has, within a lease, heard a node that this one does not know.
   bool StrangerHeardElsewhere() const;
+  bool IsOverdue(const NodeInfo& node) const;  // It is up, and its heartbeat is late.
   // Whether any server has heard it in the last few seconds.
   bool HeardOfLate(const NodeInfo& node) const;
   // Whether it has so lately begun a restart that a reader with no other source should wait for it.

@@ -32,33 +32,36 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                          wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true},
                          wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
                          [&self] { ++self.stats_.turned_away; });
-  self.Assemble(ledger);
+  self.Assemble();
   return server;
 }
 
-void Server::Assemble(ledger::Ledger& ledger) {
-  membership_.emplace(loop_, ledger, config_, roster_,
-                      Membership::Hooks{.on_change = [this] { FollowMap(); },
-                                        .on_read = [this] { grants_->Follow(), keeper_->Advance(); },
-                                        .describe =
-                                            [this](wire::MemberRenewal& renewal) {
-                                              grants_->Describe(renewal), keeper_->Describe(renewal);
-                                            }});
+void Server::Assemble() {
+  membership_.emplace(
+      loop_, ledger_, config_, roster_,
+      Membership::Hooks{.on_change = [this] { FollowMap(); },
+                        .on_read = [this] { grants_->Follow(), keeper_->Advance(), rests_->Review(); },
+                        .describe =
+                            [this](wire::MemberRenewal& renewal) {
+                              grants_->Describe(renewal), keeper_->Describe(renewal);
+                            }});
   grants_.emplace(
       loop_, *membership_, roster_,
       Grants::Hooks{.on_change = [this] { shards_->FollowViews(); },
                     .answer_soon = [this](NodeId node) { nodes_->HeartbeatSoon(node); },
                     .on_refuted = [this] { polls_->StopBefore(membership_->next_generation()); }});
+  rests_.emplace(loop_, *membership_, roster_, *grants_, config_.sentinels,
+                 [this](NodeId node) { nodes_->HeartbeatSoon(node); });
   polls_.emplace(loop_, *membership_, roster_);
-  keeper_.emplace(loop_, ledger, *membership_, roster_,
+  keeper_.emplace(loop_, ledger_, *membership_, roster_,
                   [this](NodeId node) { return shards_->HasSynced(node); });
   quotas_.emplace(loop_, config_.credentials, *membership_, roster_);
-  shards_.emplace(loop_, config_, ledger, *membership_, roster_, *grants_, stats_,
+  shards_.emplace(loop_, config_, ledger_, *membership_, roster_, *grants_, stats_,
                   [this](NodeId node) { nodes_->NewsSoon(node); });
-  nodes_.emplace(
-      loop_, config_,
-      NodeStreams::Parts{*membership_, roster_, *grants_, *polls_, *shards_, *quotas_, address_checks_},
-      [this](uint64_t peer, const std::string& why) { Close(peer, why); });
+  nodes_.emplace(loop_, config_,
+                 NodeStreams::Parts{*membership_, roster_, *grants_, *rests_, *polls_, *shards_, *quotas_,
+                                    address_checks_},
+                 [this](uint64_t peer, const std::string& why) { Close(peer, why); });
   ReleaseDeparted();
 }
 

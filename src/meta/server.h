@@ -8,6 +8,7 @@
 
 #include "io/loop.h"
 #include "ledger/ledger.h"
+#include "ledger/padded.h"
 #include "meta/address_checks.h"
 #include "meta/config.h"
 #include "meta/forwarder.h"
@@ -58,10 +59,10 @@ class Server {
 
   struct Inquiry;
 
-  Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
+  Server(io::Loop& loop, ledger::Ledger& ledger, Config config)
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
-  void Assemble(ledger::Ledger& ledger);
+  void Assemble();
   bool IsListed(const NodeInfo& node) const;
   void ContinueInquiry(const std::shared_ptr<Inquiry>& inquiry);
   void DescribeNode(const NodeInfo& node, wire::Description::Node& listed) const;
@@ -93,7 +94,7 @@ class Server {
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 
   io::Loop& loop_;
-  const ledger::Ledger& ledger_;
+  ledger::PaddedLedger ledger_;
   Config config_;
   Stats stats_;
   std::optional<wire::Acceptor> acceptor_;
@@ -112,6 +113,7 @@ class Server {
   Forwarder forwarder_{loop_, config_.credentials};
   std::optional<Membership> membership_;
   std::optional<Grants> grants_;
+  std::optional<Rests> rests_;
   std::optional<Polls> polls_;
   std::optional<Keeper> keeper_;
   std::optional<Quotas> quotas_;

@@ -197,15 +197,16 @@ void Shard::NoteUse(Entry& entry) const {
   if (entry.phase >= Entry::kLive) entry.last_used = services_.loop.Now();
 }
 
-void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
+void Shard::TakeUse(NodeId node, const wire::Uses::Use& use, std::set<NodeId>& to_tell) {
   Entry* entry = catalog_.Find(use.key(), wire::VersionOf(use.version()));
   if (entry == nullptr) return;
   NoteUse(*entry);
   services_.reuse.NoteRead(use.key(), use.bytes() > 0 ? use.bytes() : use.reads() * entry->size,
                            entry->origin.expires_ms);
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
-    if (holder->id != node && holder->up() && use.reads() > 0)
-      holder->pending_uses.Add(entry->version, use.reads(), std::nullopt);
+    if (holder->id == node || !holder->up() || use.reads() == 0) continue;
+    holder->pending_uses.Add(entry->version, use.reads(), std::nullopt, use.seldom());
+    if (use.urgent() && holder->rests() && !holder->congested()) to_tell.insert(holder->id);
   }
 }
 

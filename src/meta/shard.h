@@ -76,7 +76,8 @@ class Shard {
   void ReviewEntriesOf(const std::vector<NodeId>& nodes);  // Something has befallen them.
 
   // These pass a use on to the holders that have not seen it.
-  void TakeUse(NodeId node, const wire::Uses::Use& use);
+  // `to_tell` gains the holders that must hear of it at once.
+  void TakeUse(NodeId node, const wire::Uses::Use& use, std::set<NodeId>& to_tell);
   void Touch(const wire::Touch::Key& touched);
 
   size_t objects() const { return open() ? catalog_.size() - std::min(catalog_.size(), census_.lost) : 0; }

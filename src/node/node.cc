@@ -38,36 +38,36 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
       arena_(arena),
       observer_(config.observer),
       sharing_(arena, first_loop.Random()),
-      store_(std::move(arena),
-             {.on_loss = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
-              .on_wanted =
-                  [this, &first_loop](const Version& version) {
-                    first_loop.Post([this, version] { owner_links_->relay_puller().Pull(version); });
-                  },
-              .on_preempted =
-                  [this] {
-                    for (const auto& worker : workers_)
-                      worker->loop().Post([&worker] { worker->ClosePreempted(); });
-                  },
-              .observer = config.observer,
-              .on_sealed = config.on_sealed,
-              .on_turnover = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUses(); }); },
-              .now = [&first_loop] { return first_loop.Now(); },
-              .on_offer =
-                  [this, &first_loop](const std::string& keeper) {
-                    first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
-                  },
-              .on_earlier_expiry =
-                  [this, &first_loop] { first_loop.Post([this] { owner_links_->SweepExpired(); }); },
-              .on_quota_step =
-                  [this, &first_loop](uint64_t mark) {
-                    first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
-                  },
-              .on_stale_lease =
-                  [this, &first_loop] { first_loop.Post([this] { owner_links_->SendHeartbeats(); }); },
-              .on_frequent_read =
-                  [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); }},
-             config.eviction_policy),
+      store_(
+          std::move(arena),
+          {.on_loss = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
+           .on_wanted =
+               [this, &first_loop](const Version& version) {
+                 first_loop.Post([this, version] { owner_links_->relay_puller().Pull(version); });
+               },
+           .on_preempted =
+               [this] {
+                 for (const auto& worker : workers_)
+                   worker->loop().Post([&worker] { worker->ClosePreempted(); });
+               },
+           .observer = config.observer,
+           .on_sealed = config.on_sealed,
+           .on_turnover = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUses(); }); },
+           .now = [&first_loop] { return first_loop.Now(); },
+           .on_offer =
+               [this, &first_loop](const std::string& keeper) {
+                 first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
+               },
+           .on_earlier_expiry = [this,
+                                 &first_loop] { first_loop.Post([this] { owner_links_->SweepExpired(); }); },
+           .on_quota_step =
+               [this, &first_loop](uint64_t mark) {
+                 first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
+               },
+           .on_stale_lease = [this, &first_loop] { first_loop.Post([this] { owner_links_->RenewLease(); }); },
+           .on_frequent_read =
+               [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); }},
+          config.eviction_policy),
       egress_(first_loop) {}
 
 Node::~Node() = default;

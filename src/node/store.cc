@@ -275,9 +275,9 @@ std::vector<Usage> Store::TakeUsage(bool all) {
   for (const Usage& relay : usage) CountHits(relay.key, relay.version, relay.reads);
   if (all) pages_since_report_ = 0;
   report_due_ = false;
+  const auto often_read = std::exchange(often_read_, {});
   const std::vector<Version> versions =
-      all ? std::exchange(unreported_, {}) : std::vector(often_read_.begin(), often_read_.end());
-  often_read_.clear();
+      all ? std::exchange(unreported_, {}) : std::vector(often_read.begin(), often_read.end());
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
     Replica* replica = FindPublished(versions[i]);
@@ -285,17 +285,19 @@ std::vector<Usage> Store::TakeUsage(bool all) {
     if (disk_) disk_->tier().NoteUse(*replica);  // A read in memory leaves that until now.
     CountHits(replica->key(), versions[i], replica->unreported_reads);
     usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),
-                     replica->replica_set, replica->TakeUnreportedBytes()});
+                     replica->replica_set, replica->TakeUnreportedBytes(), often_read.contains(versions[i])});
   }
   stats_.memory_hits = std::max(stats_.memory_hits, hits_ - std::min(hits_, stats_.disk_hits));
   return usage;
 }
 
-void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers) {
+void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers,
+                             Time next_word) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return;
   if (reads > 0) NoteReads(*replica, reads);
+  if (reads > 0 && replica->RecentReads(hooks_.now()) >= kFrequentFromReads) replica->ExpectReads(next_word);
   if (followers) replica->last_used = hooks_.now();
   if (disk_ && (reads > 0 || followers)) disk_->tier().NoteUse(*replica);
   if (!followers) return;

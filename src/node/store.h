@@ -53,6 +53,7 @@ struct Usage {
   uint32_t reads = 0;
   ReplicaSet replica_set = {};  // A relay knows none,
   uint64_t bytes = 0;           // and does not count these.
+  bool frequent = true;         // As for TakeFrequentUsage.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
@@ -224,7 +225,9 @@ class Store {
   // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
   std::vector<Usage> TakeUsage();
   std::vector<Usage> TakeFrequentUsage();  // Only that of relays, and of what is often read.
-  void NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
+  // If that makes its reads frequent, they count as going on until `next_word`.
+  void NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers,
+                        Time next_word = kLongAgo);
   void NoteUsesHeardUntil(Time when) { uses_heard_until_ = when; }  // From every owner.
 
   // See store_keeping.cc for these three.

@@ -278,7 +278,7 @@ BUGS = [
     Bug(
         "an absent holder: an owner counts its own deafness as the nodes' silence",
         "src/meta/roster.cc",
-        "std::min(connected_since(), loop_.Now()) + kLease);",
+        "listening_since + kLease);",
         "kLongAgo);",
     ),
     Bug(

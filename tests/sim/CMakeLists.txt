@@ -37,6 +37,7 @@ add_test(NAME sim.managed_seeds COMMAND rangewell-sim --first 40000001 --seeds 2
 add_test(NAME sim.more_managed_seeds COMMAND rangewell-sim --first 40000021 --seeds 280 --jobs 4)
 add_test(NAME sim.lost_ledger_seeds COMMAND rangewell-sim --first 50000000 --seeds 100 --jobs 4)
 add_test(NAME sim.keeping_seeds COMMAND rangewell-sim --first 60000001 --seeds 98 --jobs 4)
+add_test(NAME sim.resting_seeds COMMAND rangewell-sim --first 70000000 --seeds 140 --jobs 4)
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-replay.sh $<TARGET_FILE:rangewell-sim>)
 set_tests_properties(sim.more_seeds sim.hard_seeds sim.more_managed_seeds PROPERTIES LABELS release-only)
 # These start first, since each takes longer than a shard, and count as the jobs that they are.

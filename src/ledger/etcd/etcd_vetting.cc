@@ -18,8 +18,9 @@ constexpr Duration kIntervalAtFirst = 25ms;
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLookForAnswersEvery = 10ms;
 
-// The meta servers' renewals are here, so two histories differ here within a moment of parting.
-const Scan kBusiestCells = {"rangewell/watched/", "rangewell/watched0"};
+// The meta servers' renewals are here, so two histories differ here within a moment of parting. Each cell
+// costs etcd some time, so their counts of writes, which come last, are left out.
+const Scan kBusiestCells = {"rangewell/watched/", "rangewell/watched/writes/"};
 
 }  // namespace
 

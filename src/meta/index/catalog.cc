@@ -218,7 +218,7 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
   if (tenure_.places().IsForgotten(node.id)) return kLongAgo;
   if (index().Knows(node.id) && SuccessorIsListing(node)) return services_.loop.Now() + kLease;
   if (tenure_.places().PlaceOf(node.id) == Places::kMember)
-    return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
+    return std::max(roster.SilentForALeaseAt(node), assigned_ + kLeaseWait);
   return node.stream > 0 || tenure_.places().HasResigned(node.id)
              ? roster.SilentForALeaseAt(node)
              : std::max(roster.UnheardForALeaseAt(node), roster.FoundAt());

@@ -138,6 +138,7 @@ class Catalog {
   const Findings& Survey() const;
 
   Services& services_;
+  const Time assigned_ = services_.loop.Now();  // No earlier owner has been confirmed since.
   Tenure& tenure_;
   mutable Findings survey_;
   Shortlists lists_;

@@ -58,7 +58,10 @@ void DescribeHearing(Roster& roster, const ViewLog* log, const wire::MemberRenew
   list_difference(heard, view.voters, renewal.mutable_heard());
   for (const NodeInfo& node : roster.nodes()) {
     if (node.up() && node.loses_large_packets()) renewal.add_weak(node.name_hash);
+    if (roster.IsOverdue(node) && std::ranges::binary_search(heard, node.name_hash))
+      renewal.add_overdue(node.name_hash);
   }
+  std::ranges::sort(*renewal.mutable_overdue());
   std::ranges::sort(*renewal.mutable_weak());
   if (keeper == nullptr || log == nullptr) return;
   const Hearing keepers(*keeper, log);

@@ -8,11 +8,6 @@
 #include "meta/ownership/steadiness.h"
 
 namespace rangewell::meta {
-namespace {
-
-constexpr Duration kGap = 900ms;
-
-}  // namespace
 
 const Watch* Watches::Find(uint64_t member) const {
   const auto found = watches_.find(member);
@@ -25,10 +20,10 @@ void Watches::Follow(const Watch& before, Duration watched, const ViewLog* log, 
   if (before.cell == watch.cell) watch.unchanged_for = before.unchanged_for + watched;
   if (log != nullptr && watch.renewal.has() < log->number() && watch.renewal.has() == before.renewal.has())
     watch.behind_for = before.behind_for + watched;
-  const bool gap_ends = watch.unchanged_for == 0s && before.unchanged_for >= kGap;
+  const bool gap_ends = watch.unchanged_for == 0s && before.unchanged_for >= Watch::kGap;
   watch.gap_ended = gap_ends ? now : before.gap_ended;
-  watch.flaps =
-      watch.unchanged_for >= kGap && now - watch.unchanged_for < watch.gap_ended + Steadiness::kShortestCalm;
+  watch.flaps = watch.unchanged_for >= Watch::kGap &&
+                now - watch.unchanged_for < watch.gap_ended + Steadiness::kShortestCalm;
   if (watch.nodes > 0) return;
   watch.without_nodes_for = before.without_nodes_for + watched;
   if (watch.without_nodes_for < kTakeoverWait) watch.nodes = before.nodes;
@@ -75,7 +70,7 @@ void Watches::Take(const ledger::Page& page, Time asked, const wire::PoolMap& ma
   // The oldest member is the least likely to be still gathering its nodes.
   const auto fitness = [&](const wire::PoolMap::Member& member) {
     const Watch* watch = Find(member.id());
-    return std::pair(watch != nullptr && watch->renewal.acts() && watch->unchanged_for < kGap,
+    return std::pair(watch != nullptr && watch->renewal.acts() && watch->unchanged_for < Watch::kGap,
                      !member.cut_off());
   };
   keeper_ = map.members().empty() ? 0 : std::ranges::max_element(map.members(), {}, fitness)->id();

@@ -12,6 +12,8 @@ namespace rangewell::meta {
 // Only time in which this server could itself reach the ledger counts against a member. Otherwise every
 // election in the ledger would end with the servers expelling each other.
 struct Watch {
+  static constexpr Duration kGap = 900ms;  // Between renewals.
+
   std::string cell;  // Its renewal's value.
   wire::MemberRenewal renewal =
       {};  // Empty if that is damaged. This server's own is as it would write it now.

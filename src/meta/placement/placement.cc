@@ -68,7 +68,7 @@ class Chooser {
   // Lower is better.
   double Cost(const NodeInfo& node) const {
     auto bytes = static_cast<double>(node.heartbeat.used() + node.assigned + vacancies_.size);
-    bool overdue = now_ - node.channel->last_heard() > kHeartbeatInterval * 3 / 2;
+    bool overdue = now_ - node.LastHeard(now_) > kHeartbeatInterval * 3 / 2;
     return std::min(bytes / static_cast<double>(node.heartbeat.memory()), kFull) + (overdue ? 1 : 0) +
            (vacancies_.writer_host.empty() ? kCostPerRepair * node.repairs : 0);
   }

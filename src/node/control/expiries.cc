@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/limits.h"
-
 namespace rangewell::node {
 namespace {
 
-// What this node's clock may have gained since the last heartbeat before the put.
-constexpr Duration kMargin = WithClockMargin(kSilenceLimit) - kSilenceLimit;
 // Of the 2 s that are promised, the rest is for an overdue sweep.
 constexpr Duration kServedLateFor = 1700ms;
 
@@ -32,6 +28,7 @@ void Expiries::SetClock(uint32_t shard, const ClockReading& reading) {
       clock.to_unix_time ? known + clock.spread + 2 * (WithClockMargin(since) - since) : most;
   clock.to_unix_time = std::clamp(known, least, most);
   clock.spread = std::clamp(ceiling, least, most) - *clock.to_unix_time;
+  clock.margin = WithClockMargin(reading.next_within) - reading.next_within;
 }
 
 void Expiries::SetClocks(std::span<const uint32_t> shards, const ClockReading& reading) {
@@ -40,14 +37,14 @@ void Expiries::SetClocks(std::span<const uint32_t> shards, const ClockReading& r
   for (const Shard& shard : shards_) longest_doubt_ = std::max(longest_doubt_, shard.Doubt());
 }
 
-Duration Expiries::Shard::Doubt() const { return std::max<Duration>(spread + kMargin - kServedLateFor, 0s); }
+Duration Expiries::Shard::Doubt() const { return std::max<Duration>(spread + margin - kServedLateFor, 0s); }
 
 Time Expiries::EndOfService(std::string_view key, uint64_t expires_ms) const {
   return TimeOf(key, expires_ms) - shards_[ShardOfKey(key)].Doubt();
 }
 
 Time Expiries::Shard::TimeOf(uint64_t expires_ms) const {
-  return to_unix_time ? std::min(kNever, Time(SinceEpoch(expires_ms) - *to_unix_time + kMargin)) : kNever;
+  return to_unix_time ? std::min(kNever, Time(SinceEpoch(expires_ms) - *to_unix_time + margin)) : kNever;
 }
 
 Time Expiries::TimeOf(std::string_view key, uint64_t expires_ms) const {

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/limits.h"
 #include "storage/index/replica.h"
 
 namespace rangewell::node {
@@ -19,6 +20,7 @@ struct ClockReading {
   uint64_t unix_ms = 0;
   Time asked;
   Time heard;
+  Duration next_within = kSilenceLimit;
 };
 
 // Its user has a lock around it.
@@ -49,6 +51,7 @@ class Expiries {
 
     std::optional<Duration> to_unix_time;  // It errs on the low side, so that nothing expires early.
     Duration spread{};                     // The most by which it errs.
+    Duration margin{};  // What this node's clock may have gained since the last heartbeat before a put.
     Time read_at;
     absl::btree_set<std::pair<uint64_t, Version>> replicas;
   };

@@ -73,6 +73,10 @@ void Lease::GiveUp() {
   ends_ = kLongAgo;
 }
 
+bool Lease::IsFresh(Time now) const {
+  return stay_ > given_up_ && now < granted_ + kHeartbeatInterval * 3 / 2;
+}
+
 bool Lease::IsOverdue(Time now) const { return stay_ > given_up_ && now > granted_ + kOverdueAfter; }
 
 bool Lease::IsShort(Time now) const {

@@ -30,6 +30,7 @@ class Lease {
   // It takes no further lease of this stay, so nothing need wait for one to run out.
   void GiveUp();
 
+  bool IsFresh(Time now) const;    // The last round of heartbeats has renewed it.
   bool IsOverdue(Time now) const;  // So it needs a poll.
   bool IsShort(Time now) const;    // The polls that it has asked for have not renewed it.
 

@@ -4,6 +4,7 @@
 
 #include "base/jitter.h"
 #include "wire/dial.h"
+#include "wire/fields.h"
 
 namespace rangewell::node {
 namespace {
@@ -18,15 +19,17 @@ constexpr Duration kUnnamedAfter = 2 * kHeartbeatInterval;
 constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
 constexpr size_t kMaxLinks = 1024;
-constexpr Duration kAnswerOverdueAfter = kHeartbeatInterval + 250ms;
 
 }  // namespace
 
 bool Link::InTouch(Time now) const {
-  return answered && heartbeat.clock_ns() != 0 && channel->last_heard() > now - kAnswerOverdueAfter;
+  const Duration interval = rests() ? wire::kRestInterval : kHeartbeatInterval;
+  return answered && heartbeat.clock_ns() != 0 &&
+         now < channel->last_heard() + interval + wire::kHeartbeatSlack;
 }
 
 void MetaLinks::Start() {
+  beats_ = StableHash(config_.advertise);
   for (const std::string& address : config_.metas) Add(address);
 }
 
@@ -58,6 +61,38 @@ void MetaLinks::TakeList(Link& link, const google::protobuf::RepeatedPtrField<st
   ForgetList(link);
   link.metas_.assign(metas.begin(), metas.end());
   for (const std::string& address : metas) Add(address);
+  for (Link& other : all()) {
+    if (std::ranges::count(metas, other.address) == 0) Wake(other, kSilenceLimit);
+  }
+}
+
+// A resting stream is slow to show that its server has gone, so it is tried when there is a sign of that.
+void MetaLinks::Wake(Link& link, Duration allowed) const {
+  if (!link.rests()) return;
+  link.heartbeat.clear_rest();
+  link.channel->LimitSilence(
+      std::min(loop_.Now() - link.channel->last_heard() + allowed, wire::kRestingSilenceLimit));
+}
+
+std::vector<Link*> MetaLinks::Beat(bool may_rest) {
+  ++beats_;
+  std::vector<Link*> due;
+  for (Link& link : all()) {
+    if (link.rests()) rested_at_ = loop_.Now();
+    if (!may_rest) Wake(link, kSilenceLimit - kHeartbeatInterval);
+    if (!link.rests() || (beats_ + link.number) % wire::kBeatsPerRest == 0) due.push_back(&link);
+  }
+  return due;
+}
+
+Time MetaLinks::DisownedUntil(const Link& link) const {
+  Time until = kLongAgo;
+  for (const auto& [address, other] : links_) {
+    if (other.metas_.empty() || std::ranges::count(other.metas_, link.address) > 0) continue;
+    until = std::max(until, Time(Duration(other.heartbeat.node_clock_ns())) +
+                                wire::FromMicros(other.heartbeat.confirmed_for_us()));
+  }
+  return until;
 }
 
 std::set<std::string> MetaLinks::Named() const {
@@ -107,6 +142,7 @@ void MetaLinks::Dial(Link& link) {
       },
       [this, &link](const std::string& why) { Closed(link, why); });
   link.channel->LimitSilence(kSilenceLimit);
+  link.heartbeat.clear_rest();
   hooks_.dialed(link);
 }
 
@@ -122,6 +158,7 @@ void MetaLinks::Closed(Link& link, const std::string& why) {
   }
   link.channel.reset();
   link.inventory = {};
+  link.uses.clear();
   ForgetList(link);
   hooks_.closed(link);
 

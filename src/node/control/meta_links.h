@@ -9,12 +9,15 @@
 #include "node/config.h"
 #include "node/control/inventory.h"
 #include "wire/channel.h"
+#include "wire/rest.h"
 
 namespace rangewell::node {
 
 struct Link {
   // It has lately answered, and takes this stream for the node's own.
   bool InTouch(Time now) const;
+  bool rests() const { return answered && heartbeat.rest(); }  // See meta/rests.h.
+  Duration silence_limit() const { return heartbeat.rest() ? wire::kRestingSilenceLimit : kSilenceLimit; }
   void Send(const wire::Message& message) const {
     if (channel) channel->Send(message);
   }
@@ -29,6 +32,7 @@ struct Link {
   InventoryStream inventory;
   Time swept_at = kLongAgo;  // It was then sent the losses of a full sweep, and a heartbeat.
   Time uses_heard_at = kLongAgo;
+  std::map<Version, Usage> uses;  // They wait for its next heartbeat. `frequent` means urgent.
 
  private:
   friend class MetaLinks;
@@ -64,6 +68,11 @@ class MetaLinks {
   // The servers that this one has listed in a heartbeat. None means that they have not changed.
   void TakeList(Link& link, const google::protobuf::RepeatedPtrField<std::string>& metas);
   std::set<std::string> Named() const;  // Those that any has listed within a lease.
+  // Once a second. Gives the links that are due a heartbeat.
+  std::vector<Link*> Beat(bool may_rest);
+  bool rested_lately() const { return loop_.Now() < rested_at_ + wire::kRestInterval; }
+  // Until when a confirmed server says that this one is not in the map, if any does.
+  Time DisownedUntil(const Link& link) const;
   // Otherwise every node's streams would be closed under it when the old secret is withdrawn.
   void FollowSecret();
   void RedialAll(const std::string& why);
@@ -73,6 +82,7 @@ class MetaLinks {
   void Dial(Link& link);
   void Redial(Link& link, const std::string& why);
   void Closed(Link& link, const std::string& why);
+  void Wake(Link& link, Duration allowed) const;
   void ForgetList(Link& link);
   std::string Claims() const;
 
@@ -83,6 +93,8 @@ class MetaLinks {
   std::map<uint64_t, Link*> by_number_;
   uint64_t last_number_ = 0;
   Time last_answer_ = kLongAgo;
+  uint64_t beats_ = 0;
+  Time rested_at_ = kLongAgo;
 };
 
 }  // namespace rangewell::node

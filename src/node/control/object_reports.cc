@@ -11,6 +11,20 @@ constexpr int kRestPerRoundTrip = 3;
 // So an owner hears more than once a second of an object that is read twice a second, at whichever copies.
 constexpr Duration kReportFrequentReadsIn = 250ms;
 
+// It first sends the report, if that is full.
+wire::Uses::Use& AddUse(const Link& link, const Usage& usage, wire::Message& report) {
+  if (report.uses().uses_size() == int{kMaxItemsPerReport}) {
+    link.Send(report);
+    report.mutable_uses()->Clear();
+  }
+  wire::Uses::Use& use = *report.mutable_uses()->add_uses();
+  use.set_key(usage.key);
+  wire::SetVersion(use.mutable_version(), usage.version);
+  use.set_reads(usage.reads);
+  use.set_bytes(usage.bytes);
+  return use;
+}
+
 }  // namespace
 
 Link* ObjectReports::OwnerOf(const std::string& key) const {
@@ -42,46 +56,69 @@ void ObjectReports::SendFrequentUsesSoon() {
     uses_timer_->Set(loop_.Now() + kReportFrequentReadsIn, [this] { SendUses(Uses::kFrequent); });
 }
 
+bool ObjectReports::BeginsFrequentReads(const Usage& usage) {
+  if (!usage.frequent) return false;
+  if (const Duration age = loop_.Now() - frequent_since_; age >= wire::kRestInterval) {
+    frequent_ = {{{}, age < 2 * wire::kRestInterval ? std::move(frequent_[0]) : std::set<Version>()}};
+    frequent_since_ = loop_.Now();
+  }
+  return frequent_[0].insert(usage.version).second && !frequent_[1].contains(usage.version);
+}
+
 // If the key's owner is silent, any other server can pass a use on to the rest of the replica set.
 void ObjectReports::SendUses(Uses which) {
   uses_timer_->Cancel();
   const Time now = loop_.Now();
-  std::map<uint64_t, wire::Message> reports;
+  if (which == Uses::kAsk && now < std::exchange(asked_at_, now) + kHeartbeatInterval)
+    quick_until_ = now + wire::kRestInterval;
   const Link* detour = nullptr;
   for (const Link& link : links_.all()) {
-    if (which == Uses::kAsk && !shards_.ShardsOf(link.number).empty()) {
-      reports[link.number].set_id(1);
-      reports[link.number].mutable_uses();
-    }
-    if (link.InTouch(now)) detour = &link;
+    if (link.InTouch(now) && (detour == nullptr || !link.rests())) detour = &link;
   }
-  const auto add = [&](const Link& link, const Usage& usage, Incarnation holder) {
-    wire::Message& report = reports[link.number];
-    wire::Uses::Use& use = *report.mutable_uses()->add_uses();
-    use.set_key(usage.key);
-    wire::SetVersion(use.mutable_version(), usage.version);
-    use.set_reads(usage.reads);
-    use.set_bytes(usage.bytes);
-    use.set_for_holder(holder);
-    if (report.uses().uses_size() < int{kMaxItemsPerReport}) return;
-    link.Send(report);
-    report.mutable_uses()->Clear();
-  };
-  for (const Usage& usage : which == Uses::kFrequent ? store_.TakeFrequentUsage() : store_.TakeUsage()) {
-    const Link* owner = OwnerOf(usage.key);
-    if (owner != nullptr) add(*owner, usage, 0);
-    if (detour == nullptr || (owner != nullptr && owner->InTouch(now))) continue;
-    for (const Incarnation holder : usage.replica_set) {
-      if (holder != incarnation_) add(*detour, usage, holder);
+  wire::Message detoured;
+  std::set<uint64_t> urgent;
+  for (Usage& usage : which == Uses::kFrequent ? store_.TakeFrequentUsage() : store_.TakeUsage()) {
+    Link* owner = OwnerOf(usage.key);
+    if (detour != nullptr && (owner == nullptr || !owner->InTouch(now))) {
+      for (const Incarnation holder : usage.replica_set) {
+        if (holder != incarnation_) AddUse(*detour, usage, detoured).set_for_holder(holder);
+      }
     }
+    if (owner == nullptr) continue;
+    usage.frequent = owner->rests() && BeginsFrequentReads(usage);
+    if (usage.frequent) urgent.insert(owner->number);
+    const auto [waiting, is_new] = owner->uses.try_emplace(usage.version, usage);
+    if (is_new) continue;
+    waiting->second.reads += usage.reads;
+    waiting->second.bytes += usage.bytes;
+    waiting->second.frequent |= usage.frequent;
   }
-  for (const auto& [number, report] : reports) links_.Find(number)->Send(report);
+  if (detour != nullptr && detoured.has_uses()) detour->Send(detoured);
+  for (Link& link : links_.all()) {
+    if (which == Uses::kAsk || !link.rests() || urgent.contains(link.number))
+      SendWaitingUses(link, /*asks=*/which == Uses::kAsk && !shards_.ShardsOf(link.number).empty());
+  }
+}
+
+void ObjectReports::SendWaitingUses(Link& link, bool asks) {
+  if (link.uses.empty() && !asks) return;
+  wire::Message report;
+  report.set_id(asks ? 1 : 0);
+  report.mutable_uses();
+  for (const auto& [version, usage] : std::exchange(link.uses, {})) {
+    wire::Uses::Use& use = AddUse(link, usage, report);
+    use.set_urgent(usage.frequent);
+    use.set_seldom(link.rests());
+  }
+  link.Send(report);
 }
 
 void ObjectReports::TakeUses(Link& link, const wire::Uses& uses) {
+  const Time after_two_rests = loop_.Now() + 2 * wire::kRestInterval + kHeartbeatInterval;
   for (const wire::Uses::Use& use : uses.uses()) {
     store_.NoteUseElsewhere(wire::VersionOf(use.version()), use.reads(),
-                            use.touched() ? std::optional(use.followers()) : std::nullopt);
+                            use.touched() ? std::optional(use.followers()) : std::nullopt,
+                            use.seldom() ? after_two_rests : kLongAgo);
   }
   link.uses_heard_at = loop_.Now();
   Time heard_until = shards_.ShardsOf(0).empty() ? loop_.Now() : kLongAgo;

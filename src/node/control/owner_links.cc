@@ -152,7 +152,7 @@ void OwnerLinks::Closed(Link& link) {
   NoteReach(link, /*unreachable=*/false);
   const std::set<uint32_t> orphans = shards_.StreamClosed(link.number);
   Detach(orphans);
-  const Time silent_at = Time(Duration(link.heartbeat.node_clock_ns())) + kSilenceLimit;
+  const Time silent_at = Time(Duration(link.heartbeat.node_clock_ns())) + link.silence_limit();
   if (loop_.Now() >= silent_at && !orphans.empty())
     spares_timer_->Set(silent_at + kTakeoverSlack, [this] { EndSparesWithoutOwners(); });
 }
@@ -161,10 +161,18 @@ void OwnerLinks::BeatIn(Duration pause) {
   heartbeat_timer_->Set(loop_.Now() + pause, [this] {
     reports_.SendUses(ObjectReports::Uses::kAll);
     activity_.Tick(loop_.Now());
-    SendHeartbeats();
+    wire::Message message = Heartbeat();
+    for (Link* link : links_.Beat(message.node_heartbeat().may_rest())) SendHeartbeat(*link, message);
     links_.FollowSecret();
     BeatIn(Between(kHeartbeatInterval * 24 / 25, kHeartbeatInterval, loop_.Random()));
   });
+}
+
+// A drain's progress goes in the heartbeats, and a held drive is taken back only just after a round of them.
+bool OwnerLinks::MayRest() const {
+  const storage::DiskCounters* disks = store_.disk_counters();
+  return shards_.lease().IsFresh(loop_.Now()) && !store_.draining() && !reports_.turns_over_quickly() &&
+         (disks == nullptr || disks->held_drives == 0);
 }
 
 // What is the same for every server.
@@ -206,9 +214,17 @@ wire::Message OwnerLinks::Heartbeat() const {
   heartbeat.set_blank_drive(false);
   if (disk_labels_) disk_labels_->Describe(heartbeat);
   CountUnreadDrives(store_, config_.missing_drives, heartbeat);
+  heartbeat.set_may_rest(MayRest() && !heartbeat.awaits_drive());
   shards_.lease().AddTo(heartbeat);
   heartbeat.set_quotas_revision(quotas_.quotas_revision());
   return message;
+}
+
+void OwnerLinks::RenewLease() {
+  wire::Message message = Heartbeat();
+  for (Link& link : links_.all()) {
+    if (!link.rests()) SendHeartbeat(link, message);
+  }
 }
 
 void OwnerLinks::SendHeartbeats() {
@@ -228,6 +244,7 @@ void OwnerLinks::SendHeartbeat(Link& link, wire::Message& message) {
   if (apart) *heartbeat.add_apart() = MemoryStock(Save());
   heartbeat.set_asks_poll(AsksPollOf(link));
   heartbeat.set_dialed(link.address);
+  ObjectReports::SendWaitingUses(link);
   link.channel->Send(message);
   if (apart) heartbeat.mutable_apart()->RemoveLast();
 }
@@ -281,6 +298,7 @@ void OwnerLinks::HandleHeartbeat(Link& link, wire::MetaHeartbeat& heartbeat) {
   const bool is_news =
       !link.heartbeat.has_generation() || link.heartbeat.generation().id() != heartbeat.generation().id();
   link.heartbeat.Swap(&heartbeat);
+  link.channel->LimitSilence(link.silence_limit());
   links_.TakeList(link, link.heartbeat.metas());
   NoteReach(link, link.heartbeat.unreachable());
   if (const wire::Grant& grant = link.heartbeat.grant(); grant.may_have_lapsed() && IsInGenerationOf(link) &&
@@ -417,7 +435,7 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
 
 void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
   if (shards_.size() > 0) traffic_.unattached_shards = shards_.ShardsOf(0).size();
-  trimmer_.NoteSync(shards_.OldestSync());
+  trimmer_.NoteSync(shards_.OldestSync(), links_.rested_lately());
   if (shards.empty()) return;
   for (Link& link : links_.all()) link.inventory.Cancel(shards);
   orders_.CancelRepairs(shards);
@@ -431,7 +449,17 @@ void OwnerLinks::EndSparesWithoutOwners() {
   store_.KeepSpares({shards.begin(), shards.end()});
 }
 
+// An owner whose stream rests does not renew its claims. So its peers do, against a server of another ledger.
+void OwnerLinks::KeepRivalOut(const Link& link) {
+  const Time until = links_.DisownedUntil(link);
+  if (until <= loop_.Now() || !links_.rested_lately()) return;
+  for (const Link& owner : links_.all()) {
+    if (&owner != &link) shards_.ExtendClaims(owner.number, until);
+  }
+}
+
 void OwnerLinks::HandleShards(Link& link) {
+  if (!link.heartbeat.news().empty()) KeepRivalOut(link);
   const wire::MetaHeartbeat& heartbeat = link.heartbeat;
   const Time now = loop_.Now();
   if (heartbeat.all_quotas().quotas_revision() > quotas_.quotas_revision()) quotas_ = heartbeat.all_quotas();
@@ -475,7 +503,7 @@ void OwnerLinks::DropWhatMayBeStale(const ShardTable::Effects& effects) {
 // A shard that has no owner goes by any server's clock, since polls may renew the lease for hours.
 void OwnerLinks::FollowClock(const Link& link) {
   const ClockReading reading{link.heartbeat.unix_ms(), Time(Duration(link.heartbeat.node_clock_ns())),
-                             loop_.Now()};
+                             loop_.Now(), link.silence_limit()};
   for (const uint64_t server : {link.number, uint64_t{0}}) {
     if (!shards_.ShardsOf(server).empty()) store_.SetClocks(shards_.ShardsOf(server), reading);
   }

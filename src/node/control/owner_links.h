@@ -43,7 +43,7 @@ class OwnerLinks {
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses() { reports_.SendUses(ObjectReports::Uses::kAsk); }
   void ReportUsesSoon() { reports_.SendFrequentUsesSoon(); }
-  void SendHeartbeats();
+  void RenewLease();
   RelayPuller& relay_puller() { return orders_.relay_puller(); }
   Trimmer& trimmer() { return trimmer_; }
   Shedder& shedder() { return shedder_; }
@@ -56,7 +56,9 @@ class OwnerLinks {
   void Closed(Link& link);
 
   void BeatIn(Duration pause);
+  bool MayRest() const;
   wire::Message Heartbeat() const;
+  void SendHeartbeats();
   void SendHeartbeat(Link& link);
   void SendHeartbeat(Link& link, wire::Message& message);
   bool AsksPollOf(const Link& link);
@@ -75,6 +77,7 @@ class OwnerLinks {
   void HandleDrain(const wire::Drain& drain);
   void Detach(const std::set<uint32_t>& shards);
   void EndSparesWithoutOwners();
+  void KeepRivalOut(const Link& link);
   void HandleShards(Link& link);
   void SendInventory(Link& link);
   void DropWhatMayBeStale(const ShardTable::Effects& effects);

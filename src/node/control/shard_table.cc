@@ -206,6 +206,10 @@ void ShardTable::Lapse(uint32_t shard, Effects& effects) {
   effects.detached.insert(shard);
 }
 
+void ShardTable::ExtendClaims(uint64_t server, Time until) {
+  for (const uint32_t index : ShardsOf(server)) shards_[index].state.NoteClaim(server, until);
+}
+
 std::set<uint32_t> ShardTable::StreamClosed(uint64_t server) {
   const std::set<uint32_t> detached(ShardsOf(server).begin(), ShardsOf(server).end());
   for (const uint32_t index : detached) Move(index, 0);

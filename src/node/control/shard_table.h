@@ -53,6 +53,7 @@ class ShardTable {
 
   bool WouldForfeit(const wire::Grant& grant) const;  // Any shard, as a stranger.
   Effects TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat, Time now);
+  void ExtendClaims(uint64_t server, Time until);    // Of the shards that are attached to it.
   std::set<uint32_t> StreamClosed(uint64_t server);  // Gives the shards that are detached.
 
   void NoteLabel(const kept::Control* oldest);  // As in DiskLabels::Hooks.

@@ -1,6 +1,7 @@
 #include "node/control/trimmer.h"
 
 #include "wire/fields.h"
+#include "wire/rest.h"
 
 namespace rangewell::node {
 namespace {
@@ -56,10 +57,11 @@ void Trimmer::Report(uint64_t mark) {
 // nothing. A lease would not show that, since it outlasts the wait for a repair. An owner does not wait to
 // tell a draining node that it has been replaced.
 bool Trimmer::CaughtUp() const {
-  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + kSilenceLimit;
+  return oldest_sync_ > drain_ended_ && loop_.Now() < oldest_sync_ + sync_lasts_;
 }
 
-void Trimmer::NoteSync(Time oldest) {
+void Trimmer::NoteSync(Time oldest, bool rests) {
+  sync_lasts_ = rests ? wire::kRestInterval + kHeartbeatInterval : kSilenceLimit;
   oldest_sync_ = oldest;
   if (const bool caught_up = CaughtUp(); std::exchange(caught_up_, caught_up) == caught_up) return;
   for (const auto& [mark, watch] : watches_) Report(mark);

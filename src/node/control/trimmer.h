@@ -23,8 +23,8 @@ class Trimmer {
   void TakeOrder(uint64_t server, const wire::Trim& trim, uint64_t census);  // 0 if it begins none.
   void StreamClosed(uint64_t server) { censuses_.erase(server); }
   void DrainEnded() { drain_ended_ = loop_.Now(); }
-  void Report(uint64_t mark);  // Soon.
-  void NoteSync(Time oldest);  // As ShardTable::OldestSync gives it.
+  void Report(uint64_t mark);              // Soon.
+  void NoteSync(Time oldest, bool rests);  // As ShardTable::OldestSync gives it, and whether streams rest.
 
  private:
   struct Watch {
@@ -46,6 +46,7 @@ class Trimmer {
   std::map<uint64_t, uint64_t> censuses_;  // Each server's latest, which reports to it repeat as their id.
   Time heard_of_disks_ = kLongAgo;
   Time drain_ended_ = kLongAgo;
+  Duration sync_lasts_ = kSilenceLimit;
   Time oldest_sync_ = kLongAgo;
   bool caught_up_ = false;  // When that was noted.
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();

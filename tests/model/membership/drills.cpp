@@ -101,6 +101,7 @@ void World::RunDrills() {
   if (!RemovesEnd(ghost_doomed, 30)) Fail("a remove hangs after the faults");
   Ticks(kLease + 2);
   if (violation || outage_limit < 60 || last_server + 2 * slots >= kIds || last_node + 2 >= kIds) return;
+  if (resting && Below(3) == 0) return SilenceDrill();
   const int drill = Below(4);
   drill < 2 ? OutageDrill() : drill == 2 ? RollbackDrill() : RecoveryDrill();
 }

@@ -72,5 +72,10 @@ void World::Pulse(Server& server, int seat, bool only_with_news) {
     out.grants.push_back(std::move(grant));
   }
   FillItems(server, seat, out);
-  if (!only_with_news || !out.items.empty()) ToNode(server, seat, std::move(out));
+  if (only_with_news && out.items.empty()) return;
+  int& presumed_until = server.peers[seat].presumed_until;
+  out.rest = out.items.empty() && MayRest(server, seat);
+  presumed_until = out.rest ? kNever : std::min(presumed_until, now);
+  tallies["rests"] += out.rest;
+  ToNode(server, seat, std::move(out));
 }

@@ -16,8 +16,12 @@ namespace {
 const std::vector<std::string> kRuleNames = {RULES(X)};
 #undef X
 
+constexpr long kFirstSeedWithRests = 10000000;
+
 const char* RunSeed(Form form, long seed) {
-  World world(form, 3 + seed % 4, 2 + seed / 4 % 3, 2 + seed / 12 % 3, seed);
+  const bool resting = form == kOneView && seed >= kFirstSeedWithRests;
+  World world(form, 3 + seed % 4, (resting ? 3 : 2) + seed / 4 % 3, 2 + seed / 12 % 3, seed);
+  world.resting = resting;
   seed % 5 ? world.RunFaults() : world.RunStory(seed % 100 == 95);
   world.RunDrills();
   return world.violation;

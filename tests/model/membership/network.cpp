@@ -99,11 +99,11 @@ void World::Tick() {
     if (kind == kNodeTimer) {
       ++node_rounds[a];
       for (int slot = 0; slot < slots; ++slot)
-        if (links[slot][a].up.size() < 3) Heartbeat(a, slot);
+        if (Beats(nodes[a], slot) && links[slot][a].up.size() < 3) Heartbeat(a, slot);
     } else if (kind == kServerTimer) {
       Step(servers[a], [&] {
         if (server_rounds[a]++ == 1) Poll(servers[a]);
-        Renew(servers[a]);
+        Renew(servers[a]), ReviewRests(servers[a]);
       });
     } else if (kind == kUp) {
       Step(servers[a], [&] { ServerReceives(servers[a], b, pop(links[a][b].up)); });

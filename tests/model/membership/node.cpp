@@ -87,6 +87,7 @@ void World::NodeReceives(int seat, int slot, const Message& in) {
   Node& node = nodes[seat];
   if (in.run != node.id || in.generation != node.generation) return;
   node.answered_at[slot] = now;
+  if (in.kind == Message::kPulse) node.rests = in.rest ? node.rests | Bit(slot) : node.rests & ~Bit(slot);
   if (in.kind == Message::kPoll) {
     Message vote{.kind = Message::kVote, .poll = in.poll};
     Describe(node, vote);

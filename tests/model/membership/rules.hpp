@@ -16,6 +16,7 @@
   X(AwaitMembers) X(OwnersUseCounted) X(Tombstones) X(WitnessTombstones) X(SyncByDraft) \
   X(FloorBeforePassing) X(ForgetRaisesFloor) X(NamelessOnlyIfNew) X(PassedByBase) \
   X(InheritStays) X(InheritCarriedStays) X(AwaitSynced) X(AwaitLatecomers) X(FloorForReturned) X(PassedForReturned) \
+  X(WatchersWake) X(WakeIfUngranted) X(RestOnlyIfGranting) \
   X(NamelessView) X(ProofNeedsSync) X(EveryMember) X(AboveFloor) \
   X(InheritViews) X(InheritAbsent) X(VotesByShard) X(ViewsFollowMap) X(LaterOwnersOnly) X(LimitByShard)
 // clang-format on

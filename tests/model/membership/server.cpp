@@ -27,7 +27,7 @@ bool World::MayAct(const Server& server) const {
          (server.doubts.empty() || !On(kDoubtStopsGrants));
 }
 
-bool World::Hears(const Server& server, int seat) const { return now - server.peers[seat].heard < kSilence; }
+bool World::Hears(const Server& server, int seat) const { return now - LastHeard(server, seat) < kSilence; }
 
 // The product would list only what differs from the latest view.
 Renewal World::DescribeSelf(const Server& server) {
@@ -36,6 +36,7 @@ Renewal World::DescribeSelf(const Server& server) {
     if (!Hears(server, seat)) continue;
     const Message& last = server.peers[seat].last;
     own.heard |= Bit(last.run);
+    if (now - LastHeard(server, seat) >= kOverdue) own.overdue |= Bit(last.run);
     if (const int stay = last.given_up[GroupOf(server)]) own.given_up[last.run] = stay;
   }
   for (const Server::Group& group : server.groups) {
@@ -90,6 +91,7 @@ void World::TakeLedger(Server& server, const Ledger& read, int sent, size_t doub
   FollowMap(server, with_views);
   AmendMap(server);
   KeepViews(server);
+  ReviewRests(server);
 }
 
 // Expels a silent server, and gives shards without an owner to the members in turn.
@@ -138,7 +140,7 @@ void World::ServerReceives(Server& server, int seat, const Message& in) {
   if (in.kind == Message::kVote) return TakeVote(server, seat, in);
   Server::Peer& peer = server.peers[seat];
   if (in.kind == Message::kHeartbeat) {
-    peer = {now, in}, ran_in[seat] |= Bit(in.run);
+    peer = {now, in.run == peer.last.run ? peer.presumed_until : kLongAgo, in}, ran_in[seat] |= Bit(in.run);
     for (int group = 0; group < groups; ++group) {
       const LogPtr &mark = in.marks[group], &latest = server.groups[group].latest;
       if (mark && !(latest && Has(latest->serial, mark->serial)))

@@ -12,6 +12,7 @@
 
 // No wait has a margin, so that none hides a mistake.
 constexpr int kConfirm = 3, kExpel = 4, kSilence = 4, kGatherFor = 4, kLease = 10, kRenewal = 6;
+constexpr int kRest = 4, kOverdue = 2;
 constexpr int kRoundsInTick = 3;  // Of a server's renewals.
 constexpr int kIds = 64, kLongAgo = -1000, kNever = 1 << 28;
 constexpr int kNameless = 0;  // Stands for the nodes of earlier generations.
@@ -83,7 +84,7 @@ struct Head {
 
 struct Renewal {
   int count = 0;
-  Set heard = 0;
+  Set heard = 0, overdue = 0;
   std::map<int, int> given_up;  // Stays, by their nodes.
   bool wants_floor = false, acts = false;
   // For each group: the entry that it has read, and the nodes outside that view whose leases may still run.
@@ -118,7 +119,7 @@ struct Grant {
 struct Message {
   enum Kind { kHeartbeat, kPulse, kOrder, kPoll, kVote, kRenew, kKinds } kind;
   int run = 0, generation = 0, clock = 0, poll = 0, stay = 0;
-  bool asks_poll = false, wants_answer = false;
+  bool asks_poll = false, wants_answer = false, rest = false;
   Set unsynced = 0;
   std::vector<LogPtr> marks;  // Each stands for a position, a floor, and the size and the sum of a view.
   std::vector<int> given_up;  // For each group.
@@ -144,6 +145,7 @@ struct Node {
   std::vector<LogPtr> marks;
   std::vector<int> given_up;
   std::vector<int> answered_at;  // By each server.
+  Set rests = 0;                 // The slots whose servers have let it.
   int leased_under = 0;          // An entry of the views.
 };
 
@@ -188,6 +190,7 @@ struct Server {
 
   struct Peer {
     int heard = kLongAgo;
+    int presumed_until = kLongAgo;  // It counts as heard until then, which is never while the stream rests.
     Message last;  // Heartbeat.
   };
   std::vector<Peer> peers;

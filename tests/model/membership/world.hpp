@@ -57,6 +57,16 @@ struct World {
   void HandOver(Server& server, int shard, int to);
   void ServerReceives(Server& server, int seat, const Message& in);
 
+  // rests.cpp
+  bool resting = false;  // Whether the pool is one in which streams may.
+  bool Beats(Node& node, int slot);
+  int LastHeard(const Server& server, int seat) const;
+  std::vector<int> WatchersOf(const Server& server, int id) const;
+  int Missing(const Server& server, int id, int& saying_so) const;
+  bool MayRest(const Server& server, int seat) const;
+  void ReviewRests(Server& server);
+  void SilenceDrill();
+
   // leases.cpp
   void Settle(Server& server, int group);
   void Count(Server& server, int group);

@@ -23,6 +23,7 @@ struct Variant {
   bool managed = false;       // Objects expire, and the namespace is listed and cleared.
   bool lost_ledgers = false;  // The ledger is often wiped, or restored with no `init --replace`.
   bool keeping = false;       // Objects are pinned, prefetched and explained, and prefixes cleared.
+  bool rests = false;         // There are enough meta servers for streams to rest, as in a large pool.
 };
 
 inline constexpr uint64_t kFirstHardSeed = 10'000'000;
@@ -31,8 +32,21 @@ inline constexpr uint64_t kFirstSeedWithBadDisks = 25'000'000;
 inline constexpr uint64_t kFirstManagedSeed = 40'000'000;
 inline constexpr uint64_t kFirstSeedWithLostLedgers = 50'000'000;
 inline constexpr uint64_t kFirstKeepingSeed = 60'000'000;
+inline constexpr uint64_t kFirstSeedWithRests = 70'000'000;
 
 inline Variant VariantOf(uint64_t seed) {
+  if (seed >= kFirstSeedWithRests) {
+    constexpr std::array<uint64_t, 7> kLike = {0,
+                                               kFirstHardSeed,
+                                               0,
+                                               kFirstHardSeed,
+                                               kFirstManagedSeed,
+                                               kFirstSeedWithBadDisks,
+                                               kFirstSeedWithLostLedgers};
+    Variant variant = VariantOf(kLike[seed % kLike.size()] + (seed - kFirstSeedWithRests) / kLike.size());
+    variant.rests = true;
+    return variant;
+  }
   if (seed >= kFirstKeepingSeed) {
     constexpr std::array<uint64_t, 7> kLike = {
         0,     kFirstHardSeed,      kFirstManagedSeed,     kFirstHardSeed + 1'000,

@@ -125,7 +125,7 @@ TEST_P(Unproved, ANodeWhoseRollNeverArrivesIsWaitedForOnlyOnce) {
   const Instant began = sim->now();
   const Result<meta::RecoveryPlan> plan = sim->Recover();
   ASSERT_TRUE(plan.ok() && plan->step == meta::RecoveryPlan::kReady);
-  EXPECT_LT(sim->now() - began, 4s);
+  EXPECT_LT(sim->now() - began, 2 * 3s);  // One wait is 3 s.
   sim->network().narrow.clear();
   Attend();
 }

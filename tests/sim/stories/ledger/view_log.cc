@@ -79,6 +79,25 @@ TEST_P(StoredViewLog, AServerThatRenewsButReadsNoEntryIsExpelledSoThatNodesCanJo
   sim->ledger().ignores = nullptr;
 }
 
+TEST_P(StoredViewLog, SoIsOneWhoseLargeWritesAreLost) {
+  Begin({.shards = 1});
+  Until([&] { return Views().views().size() == 1; });
+  sim->RunFor(8s);
+  PutOnAbsentNode("k");
+  const std::string keeper = sim->Map().members(0).address();
+  const Program& meta =
+      GetParam() % 2 == 0 ? Owner("k") : *std::ranges::find(sim->metas(), keeper, &Program::address);
+  sim->ledger().loses_write = [&](Place from, size_t bytes) { return from.id == meta.id() && bytes > 160; };
+  const Program& node = sim->AddNode();
+  EXPECT_CODE(sim->Await(sim->Remove(0, "k", 10s)), kOk);
+  EXPECT_TRUE(sim->RunUntil([&] { return HasLease(node); }, 10s));
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->Map().members_size(), 1);
+  EXPECT_TRUE(Put("k").yes);
+  sim->ledger().loses_write = nullptr;
+  Until([&] { return sim->Map().members_size() == 2; });
+}
+
 // Each restart changes the keeper, and the shard moves only with two of them.
 TEST_P(StoredViewLog, ASleeperThatAnswersTheRollCostsNoOtherNodeItsProof) {
   Begin({.metas = 20, .shards = 1});
