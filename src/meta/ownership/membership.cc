@@ -97,7 +97,16 @@ void Membership::Lapse() {
   PollNow();
 }
 
-void Membership::Refused(uint64_t revision) { halted() || revision < revision_ ? Lapse() : StartOver(); }
+// It may have been expelled. But the ledger may also have been replaced, and under a new id it could not
+// poll.
+void Membership::Refused(uint64_t revision) {
+  if (revision >= revision_) {
+    AfterNextPoll([this, id = id_](bool read) {
+      if (read && id == id_ && !halted()) StartOver();
+    });
+  }
+  Lapse();
+}
 
 void Membership::Tick() {
   if (const Time asleep = std::exchange(last_tick_, loop_.Now()); loop_.Now() > asleep + kConfirmedFor) {
@@ -181,7 +190,7 @@ void Membership::Renewal() {
     renewal_waits_.Add(loop_.Now() - sent);
     if (id != id_ || halted() || commit.outcome == ledger::Outcome::kUnknown) return;
     if (commit.revision < expected) return Lapse();
-    if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
+    if (commit.outcome == ledger::Outcome::kRefused) return Refused(std::max(commit.revision, revision_));
     revision_ = std::max(revision_, commit.revision);
     steadiness_.InTouch(loop_.Now());
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
