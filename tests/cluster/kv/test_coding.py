@@ -3,13 +3,14 @@
 import concurrent.futures
 import dataclasses
 import random
+import signal
 
 import numpy as np
 import pytest
 
 import rangewell
 from cluster.faults.test_damage import flip_a_bit
-from local_pool import PATIENCE, contents
+from local_pool import BUILD, PATIENCE, contents, run_python
 from rangewell import kv
 
 LAYERS, BLOCKS, BLOCK, PAGE_BYTES = 6, 50, 4, 16384
@@ -165,3 +166,46 @@ def test_a_damaged_slot_is_never_decoded(start_pool):
         assert cache.load(match, kv.Tensors(list(into)), timeout=PATIENCE) == 0
         assert ((into == state) | (into == 0)).all()
         assert pool.counters()["failed_checks"] > 0
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "silent"])
+def test_a_load_goes_on_without_one_holder_and_comes_up_short_without_both(start_pool, fault):
+    cluster = start_pool(nodes=2)
+    with cluster.connect() as pool:
+        state, cache = bf16_state(), cache_on(pool, blocks=20)
+        match, into = save(cache, state), np.zeros_like(state)
+        cluster.send(fault, "node:0")
+        assert np.array_equal(load(cache, match), state)
+        cluster.kill("node:1") if fault == signal.SIGKILL else cluster.pause("node:0", "node:1")
+        assert cache.load(match, kv.Tensors(list(into)), timeout=0.5) == 0
+        assert not into.any()
+
+
+FORKED = """
+import os, sys
+import numpy as np
+import rangewell
+from rangewell import kv
+
+def save_and_load():
+    with rangewell.connect(sys.argv[1], sys.argv[2], timeout=60) as pool:
+        cache = kv.PrefixCache(pool, kv.Layout("model", "bfloat16", 1, 1 << 16, 1), code_bf16=True)
+        state, into = np.full(1 << 19, os.getpid() % 65536, np.uint16), np.zeros(1 << 19, np.uint16)
+        prompt = kv.Prompt.from_hashes(range(16), 1, adapter=str(os.getpid()))
+        cache.save(prompt, kv.Tensors([state]), timeout=60)
+        match = cache.match(prompt, timeout=60)
+        assert match.pieces[0].page_bytes < 1 << 16
+        assert cache.load(match, kv.Tensors([into]), timeout=60) == 16 and (into == state).all()
+
+save_and_load()
+child = os.fork()
+save_and_load()
+if child == 0:
+    os._exit(0)
+print(os.waitpid(child, 0)[1])
+"""
+
+
+@pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer's own locks do not survive a fork")
+def test_a_forked_child_decodes_too(shared_pool, namespace):
+    assert run_python(FORKED, shared_pool.address, namespace).strip() == "0"
