@@ -73,8 +73,15 @@ rangewell_code rangewell_read(rangewell_pool* pool, const char* key, size_t key_
   std::vector<ObjectRead> objects(1);
   ObjectRead& object = objects.front();
   object.key = std::string_view(key, key_size);
-  for (const rangewell_range& range : std::span(ranges, range_count))
+  uint64_t bytes = 0;  // The client refuses ranges for which this overflows.
+  for (const rangewell_range& range : std::span(ranges, range_count)) {
     object.ranges.push_back({range.offset, range.length, range.stride, range.count});
+    bytes += range.length * range.count;
+  }
+  if (bytes != into_size) {
+    return Report(Status(Code::kInvalid, "the ranges have " + std::to_string(bytes) +
+                                             " bytes, which is not into_size. A plain range's count is 1"));
+  }
   object.into.emplace_back(static_cast<std::byte*>(into), into_size);
   if (version != nullptr) object.version = Version{version->high, version->low};
   return Report(pool->client->Read(std::move(objects), {.timeout = Millis(timeout_ms)}));

@@ -15,6 +15,7 @@ enum { kWait = 60000 };
 int main(int argc, char** argv) {
   const char key[] = {'a', 0, 'b'};
   const rangewell_range ranges[] = {{7, 3, 0, 1}, {0, 1, 2, 3}};
+  const rangewell_range no_count = {.offset = 0, .length = 6};
   rangewell_pool* pool = NULL;
   rangewell_version version;
   uint64_t size = 0;
@@ -35,6 +36,8 @@ int main(int argc, char** argv) {
   CHECK(strcmp(bytes, "789024") == 0);
 
   CHECK(rangewell_read(pool, key, 3, NULL, ranges, 2, bytes, 5, kWait) == RANGEWELL_INVALID);
+  CHECK(rangewell_read(pool, key, 3, NULL, ranges, 2, bytes, 7, kWait) == RANGEWELL_INVALID);
+  CHECK(rangewell_read(pool, key, 3, NULL, &no_count, 1, bytes, 6, kWait) == RANGEWELL_INVALID);
   CHECK(rangewell_read(pool, key, 3, NULL, ranges, 2, NULL, 6, kWait) == RANGEWELL_INVALID);
   CHECK(rangewell_put(pool, "x", 1, "y", 1, 0, UINT64_MAX, kWait, NULL) == RANGEWELL_INVALID);
   CHECK(rangewell_put(NULL, "x", 1, "y", 1, 0, 0, kWait, NULL) == RANGEWELL_INVALID);
