@@ -42,9 +42,10 @@ vLLM is made to preempt by taking all but four prompts' pages from it, which nee
 
 | Run, on CPUs | Result |
 | --- | --- |
-| The seeded Llama on vLLM 0.31 to 0.36, and SGLang 1.0.1 | All pass, in 22 to 58 s. Each vLLM had one preemption, and SGLang eight |
+| The seeded Llama on vLLM 0.31 to 0.36, and SGLang 1.0.1 and 1.0.2 | All pass, in 22 to 58 s. Each vLLM had one preemption, and SGLang eight |
 | SmolLM2-135M in bf16, and with fp8 state, on 0.32 | Pass |
 | Gemma-3 on 0.36, and Qwen3-Next on 0.32 | Pass, with 3 and 10 preemptions |
 | The last layer is neither saved nor loaded, in either engine | Fails at the first hit |
+| vLLM's saves are late, and don't hold their pages | Passes the hits, and fails after the preemptions: 1.12 off, where 0.01 is allowed |
 
-0.31 passes, but stays untested, so that `make test-releases` has a real release on which to try the idle connector.
+0.31 passes, but stays untested, so that `make test-releases` has a real release on which to try the idle connector. SGLang's is tried only under a faked number, since 0.5.23 needs packages that the tests lack.

@@ -9,12 +9,14 @@ from engines.harness.pool_site import SETTINGS
 from engines.harness.sglang_server import SglangServer
 from engines.harness.support import random_tokens
 from engines.harness.vllm_server import CPU_RELEASE, VllmServer
+from rangewell.kv import directory
 
 pytestmark = pytest.mark.timeout(900)
 
 
 def are_coded(pool: rangewell.Pool) -> set[bool]:
-    return {pool.stat(key).attributes.endswith(b"bf16/1") for key in pool.keys("kv/")}
+    state = (key for key in pool.keys("kv/") if not key.startswith(directory.PREFIX))
+    return {pool.stat(key).attributes.endswith(b"bf16/1") for key in state}
 
 
 def test_vllm_answers_from_coded_state_as_from_its_own(cluster, llama, tmp_path):

@@ -1,4 +1,4 @@
-// Chooses a host for each request of `chat --routed`, as examples/route_requests.py does.
+// Chooses a host for each request of `chat --routed`, by where its state lies and by load.
 #pragma once
 
 #include <algorithm>

@@ -128,7 +128,14 @@ class Link(Generic[T]):
             pool.close()
 
     def _dial(self, timeout: float) -> rangewell.Pool:
-        return rangewell.connect(self._settings.pool, namespace=self._settings.namespace, timeout=timeout)
+        try:
+            return rangewell.connect(self._settings.pool, namespace=self._settings.namespace, timeout=timeout)
+        except ValueError as mistake:
+            if "the token" in str(
+                mistake
+            ):  # It is malformed or unreadable, which to an engine is as if wrong.
+                raise rangewell.Denied(str(mistake)) from None
+            raise
 
     def _briefly(self, deadline: float) -> float:
         """However long a call has to finish, it gets only as long as a match to hear from the pool."""

@@ -28,4 +28,4 @@ def reason_of(error: Exception, *, was_there: bool = False) -> str:
 
 def shuts_out(reason: str, failures: Sequence[Exception]) -> bool:
     """Whether a match shows that the engine can't use the pool at all. `failures` are what it raised."""
-    return reason == DENIED or (reason == ERROR and bool(failures))  # As when its token can't be read.
+    return reason == DENIED or (reason == ERROR and bool(failures))  # As when its TLS file can't be read.

@@ -2,6 +2,7 @@
 
 import logging
 
+import pytest
 import torch
 from vllm import SamplingParams
 from vllm.v1.request import Request
@@ -47,6 +48,23 @@ def test_every_failed_save_names_its_request_though_warnings_are_held_back(caplo
         assert f"Rangewell did not save {name}" in caplog.messages
     worker.close()
     assert [record.levelno for record in caplog.records].count(logging.WARNING) == 1
+
+
+@pytest.mark.parametrize(
+    ("variable", "value"), [("RANGEWELL_TOKEN", "junk"), ("RANGEWELL_TOKEN_FILE", "/absent")]
+)
+def test_a_token_that_is_no_token_counts_as_denied(shared_pool, monkeypatch, variable, value):
+    monkeypatch.setenv(variable, value)
+    scheduler = Loads(
+        Settings(shared_pool.address), [(Part(GROUP, 0),)], Prompts(16, 16), recorder := Recorder()
+    )
+    request = Request("matched", list(range(40)), SamplingParams(), None)
+    request.block_hashes = [b"a", b"b"]
+    scheduler.start_match(request)
+    eventually(lambda: scheduler.tokens_to_load(request, 0) == 0)
+    scheduler.start_load(request, [[1, 2]], 0)
+    assert (scheduler.in_use, recorder.take().data.get("missed_tokens denied")) == (False, [32])
+    scheduler.close()
 
 
 def test_a_match_ends_as_a_miss():
