@@ -150,6 +150,10 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 
 | Using and running it | |
 | --- | --- |
+| [clearing-a-prefix.md](clearing-a-prefix.md) | Tombstones for prefixes, beside receipts that have only hashes |
+| [explaining-a-miss.md](explaining-a-miss.md) | What an owner can know of why a key is gone, and when it must not say |
+| [pins.md](pins.md) | A pin is its holders' state, and each node keeps the budget |
+| [resizing.md](resizing.md) | Slabs of any length, and moves that their caller drives |
 | [expiry.md](expiry.md) | Whose clock tells when an object expires, and a million expiring together |
 | [listing-and-clearing.md](listing-and-clearing.md) | Listing without a sorted index, and one tombstone for a namespace |
 | [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |

@@ -157,6 +157,14 @@ class Client {
   void CancelDrainAsync(std::string_view node, Duration timeout, const std::stop_token& stop,
                         Done<Status> done);
 
+  // Gives a running node that much memory, until it restarts. To shrink, it moves replicas to other nodes,
+  // last copies first, and evicts only what has nowhere to go. After a failure it has some size between the
+  // two. It needs an admin's token for every namespace.
+  Result<ResizeReport> Resize(std::string_view node, uint64_t memory,
+                              Duration timeout = std::chrono::hours(1));
+  void ResizeAsync(std::string_view node, uint64_t memory, Duration timeout, const std::stop_token& stop,
+                   Done<Result<ResizeReport>> done);
+
   // Declares that the meta server or node at this address is dead, so that no change waits for it. If it
   // still runs beyond a partition, readers there may see removed objects. Returns false if the pool counts on
   // no such process, and kInvalid if the pool still hears it. The address "absent" means every node that has

@@ -72,4 +72,20 @@ nb::object ToOutcomes(const std::vector<Result<bool>>& results) { return EachToP
 
 nb::object ToOutcomes(const std::vector<Result<Explanation>>& results) { return EachToPython(results); }
 
+nb::object ToReport(const Result<ResizeReport>& report) {
+  if (!report.ok()) return ToException(report.status());
+  nb::dict fields;
+  fields["memory_before"] = report->memory_before;
+  fields["memory"] = report->memory;
+  const auto add = [&](const std::string& name, const ResizeReport::Amount& amount) {
+    fields[name.c_str()] = amount.replicas;
+    fields[(name + "_bytes").c_str()] = amount.bytes;
+  };
+  add("moved", report->moved);
+  add("shed", report->shed);
+  add("left_on_disk", report->left_on_disk);
+  add("evicted", report->evicted);
+  return fields;
+}
+
 }  // namespace rangewell::python

@@ -24,4 +24,6 @@ class Answers {
 nb::object ToOutcomes(const std::vector<Result<bool>>& results);
 nb::object ToOutcomes(const std::vector<Result<Explanation>>& results);
 
+nb::object ToReport(const Result<ResizeReport>& report);  // A dict, or an exception.
+
 }  // namespace rangewell::python

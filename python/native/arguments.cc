@@ -99,6 +99,8 @@ std::optional<uint64_t> ToQuota(nb::handle size) {
   return size.is_none() ? std::nullopt : std::optional(ToCount(size, "a quota in bytes"));
 }
 
+uint64_t ToSize(nb::handle size) { return ToCount(size, "a size in bytes"); }
+
 Duration ToTimeout(nb::handle seconds) {
   double value = 0;
   if (!nb::try_cast(seconds, value) || !(value >= 0)) {

@@ -15,6 +15,7 @@ std::string ToKey(nb::handle key);
 std::string ToAttributes(nb::handle attributes);
 uint32_t ToReplicas(nb::handle replicas);
 std::optional<uint64_t> ToQuota(nb::handle size);
+uint64_t ToSize(nb::handle size);
 Duration ToTimeout(nb::handle seconds);
 std::optional<Duration> ToTtl(nb::handle seconds);
 Duration ToPinTime(nb::handle seconds);

@@ -388,6 +388,16 @@ class Caller {
     });
   }
 
+  std::unique_ptr<Call> Resize(const std::string& node, nb::handle size, nb::handle timeout) {
+    const uint64_t memory = ToSize(size);
+    const Duration limit = ToTimeout(timeout);
+    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
+      client.ResizeAsync(node, memory, limit, stop, [mailbox](Result<ResizeReport> report) {
+        mailbox->Finish([report = std::move(report)] { return ToReport(report); });
+      });
+    });
+  }
+
   std::unique_ptr<Call> SetQuota(const std::string& name_space, nb::handle size, nb::handle timeout) {
     const std::optional<uint64_t> bytes = ToQuota(size);
     const Duration limit = ToTimeout(timeout);
@@ -517,6 +527,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("pin", &Caller::Pin, any, any, any)
       .def("prefetch", &Caller::Prefetch, any, any)
       .def("set_quota", &Caller::SetQuota, nb::arg(), any, any)
+      .def("resize", &Caller::Resize, nb::arg(), any, any)
       .def("drain", &Caller::Drain, nb::arg(), any, flag)
       .def("remove", &Caller::Remove, any, any);
 }

@@ -101,6 +101,7 @@ class AsyncPool:
     explain_many = _awaitable(_keeping.explain_many)
     pin = _awaitable(_keeping.pin)
     prefetch = _awaitable(_keeping.prefetch)
+    resize = _awaitable(_keeping.resize)
     drain = _awaitable(_operations.drain)
     cancel_drain = _awaitable(_operations.cancel_drain)
     set_quota = _awaitable(_operations.set_quota)

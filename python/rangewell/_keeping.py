@@ -49,3 +49,17 @@ def prefetch(
     call = client.prefetch(keys, timeout)
     yield Wait(call)
     return call.result()
+
+
+def resize(
+    client: _native.Caller, node: str, size: int, *, timeout: float = 3600.0
+) -> Operation[dict[str, int]]:
+    """Gives the node at that address `size` bytes of memory, until it restarts.
+
+    To shrink, it moves replicas to other nodes, last copies first, and evicts only what has nowhere to go.
+    The result has `memory_before` and `memory`, and the replicas that were `moved`, `shed`, `left_on_disk`
+    and `evicted`, each also with `_bytes`. After a failure the node has some size between the two.
+    """
+    call = client.resize(node, size, timeout)
+    yield Wait(call)
+    return call.result()

@@ -125,6 +125,7 @@ class Pool:
     explain_many = _blocking(_keeping.explain_many)
     pin = _blocking(_keeping.pin)
     prefetch = _blocking(_keeping.prefetch)
+    resize = _blocking(_keeping.resize)
     drain = _blocking(_operations.drain)
     cancel_drain = _blocking(_operations.cancel_drain)
     set_quota = _blocking(_operations.set_quota)

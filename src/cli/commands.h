@@ -222,6 +222,13 @@ struct KeepCommand {
 Status Pin(const PoolOptions& pool, const KeepCommand& command);
 Status Prefetch(const PoolOptions& pool, const KeepCommand& command);
 
+struct ResizeCommand {
+  std::string node;
+  uint64_t memory = 0;
+  double timeout = 3600;
+};
+Status Resize(const PoolOptions& pool, const ResizeCommand& command);
+
 // status.cc
 
 Status ShowStatus(const PoolOptions& pool, bool json, bool watch);

@@ -287,6 +287,17 @@ class CommandLine {
     drain->add_option("--timeout", drain_.timeout, "Seconds to wait at most. The drain goes on regardless")
         ->transform(kSeconds);
 
+    CLI::App* resize =
+        add("resize", "Give a running node more or less memory", [this] { return Resize(pool_, resize_); });
+    resize->add_option("NODE", resize_.node, "Its address, as `status` shows it")->required();
+    resize->add_option("SIZE", resize_.memory, "As for its --memory, which decides again at its next start")
+        ->required()
+        ->transform(Kind(ParseSize, kMiB, UINT64_MAX))
+        ->default_str("");
+    for (const char* replaced : {"--namespace", "--timeout"})
+      resize->remove_option(resize->get_option(replaced));
+    resize->add_option("--timeout", resize_.timeout, "Seconds to wait at most")->transform(kSeconds);
+
     CLI::App* forget = add("forget", "Declare silent processes dead, so that no change waits for them",
                            [this] { return Forget(pool_, forget_); });
     forget
@@ -609,6 +620,7 @@ class CommandLine {
   ReadCommand read_;
   ClearCommand clear_;
   KeepCommand keep_;
+  ResizeCommand resize_;
   TokenCommand token_;
   std::vector<std::string> hosts_ = {"127.0.0.1", "localhost"};
   std::string key_;

@@ -429,6 +429,16 @@ void Client::DrainAsync(std::string_view node, DrainOptions options, const std::
   impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), std::move(done), stop);
 }
 
+Result<ResizeReport> Client::Resize(std::string_view node, uint64_t memory, Duration timeout) {
+  return Await<Result<ResizeReport>>([&](auto done) { ResizeAsync(node, memory, timeout, {}, done); });
+}
+
+void Client::ResizeAsync(std::string_view node, uint64_t memory, Duration timeout,
+                         const std::stop_token& stop, Done<Result<ResizeReport>> done) {
+  if (impl_->Refuses(done)) return;
+  impl_->engine.ResizeAsync(node, memory, timeout, std::move(done), stop);
+}
+
 Result<bool> Client::Forget(std::string_view address, ForgetOptions options) {
   return Await<Result<bool>>([&](auto done) {
     if (Done<Result<bool>> ended = done; !impl_->Refuses(ended))

@@ -16,9 +16,11 @@
 #include "client/operations/quota_operation.h"
 #include "client/operations/read_operation.h"
 #include "client/operations/remove_operation.h"
+#include "client/operations/resize_operation.h"
 #include "client/operations/stat_operation.h"
 #include "client/operations/view_operation.h"
 #include "wire/absent_nodes.h"
+#include "wire/resize.h"
 
 namespace rangewell::client {
 namespace {
@@ -355,6 +357,21 @@ void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options
                  call->Guard(options.on_progress);
                  return std::make_unique<DrainOperation>(*context_, address->ToString(), cancel,
                                                          std::move(options), call);
+               });
+}
+
+void Engine::ResizeAsync(std::string_view node, uint64_t memory, Duration timeout,
+                         Done<Result<ResizeReport>> done, const std::stop_token& stop) {
+  const Result<HostAndPort> address = ParseAddress(node);
+  if (!address.ok()) return Reject(address.status(), std::move(done));
+  if (memory < wire::kMinResize) {
+    return Reject(Status(Code::kInvalid, fmt::format("a node has at least {} bytes. To empty one, drain it",
+                                                     wire::kMinResize)),
+                  std::move(done));
+  }
+  LaunchChange(*context_, Now() + Bounded(timeout), Status(Code::kTimeout, "no meta server answered in time"),
+               stop, std::move(done), [&](const auto& call) {
+                 return std::make_unique<ResizeOperation>(*context_, address->ToString(), memory, call);
                });
 }
 

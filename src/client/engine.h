@@ -64,6 +64,8 @@ class Engine {
   void ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done);
   void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done,
                   const std::stop_token& stop = {});
+  void ResizeAsync(std::string_view node, uint64_t memory, Duration timeout, Done<Result<ResizeReport>> done,
+                   const std::stop_token& stop = {});
   void SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
                      Done<Status> done, const std::stop_token& stop = {});
   void QuotaAsync(std::string_view name_space, Duration timeout, Done<Result<std::optional<uint64_t>>> done);

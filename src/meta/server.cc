@@ -319,8 +319,8 @@ void Server::HandleNamespaceCall(const wire::Message& call, const Respond& respo
 }
 
 void Server::HandleObjectCall(const wire::ObjectCall& call, const Respond& respond) {
-  if (!IsQualifiedKey(call.key()) || call.pin_ms() > wire::ToPinMillis(kMaxPin) || call.kind() < 0 ||
-      call.kind() > wire::ObjectCall::PREFETCH)
+  if (!IsQualifiedKey(call.key()) || call.pin_ms() > wire::ToPinMillis(kMaxPin) ||
+      !wire::ObjectCall::Kind_IsValid(call.kind()))
     return respond(wire::ResponseMessage(wire::INVALID, "the request is malformed"));
   if (membership_->ledger_lost()) return respond(NoLedger());
   Shard* shard = shards_->ForKey(call.key());

@@ -12,6 +12,7 @@
 #include "meta/index/puts.h"
 #include "meta/index/retirements.h"
 #include "meta/placement/relays.h"
+#include "meta/repair/moves.h"
 #include "meta/repair/reconciler.h"
 
 namespace rangewell::meta {
@@ -118,6 +119,7 @@ class Shard {
   Puts puts_{catalog_, retirements_, reconciler_};
   Relays relays_{catalog_};
   ObjectCalls object_calls_{catalog_};
+  Moves moves_{catalog_, reconciler_};
   NodeReports reports_{catalog_, reconciler_, puts_};
   Lifetime lifetime_;
 };

@@ -8,8 +8,10 @@ void Shard::CallAbout(const wire::ObjectCall& call, const Respond& respond) {
   AskAbout(call.key());
   Entry* entry = catalog_.Find(call.key());
   if (entry != nullptr && entry->phase == Entry::kLive &&
-      catalog_.StandingOf(*entry) == Catalog::Standing::kReadable)
-    return object_calls_.Handle(call, *entry, Counted(respond));
+      catalog_.StandingOf(*entry) == Catalog::Standing::kReadable) {
+    return call.kind() >= wire::ObjectCall::MOVE ? moves_.Handle(call, *entry, Counted(respond))
+                                                 : object_calls_.Handle(call, *entry, Counted(respond));
+  }
 
   // The rules for calling it a miss are a lookup's.
   wire::Lookup::Key wanted;

@@ -18,6 +18,7 @@ struct Config {
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
   std::string domain;              // No two replicas share one. Empty means the advertised host.
   uint64_t memory = 0;
+  std::function<Status(uint64_t memory)> may_grow_to = {};  // Says whether the host has room for a resize.
   // It shares no memory with the clients on its host, so none of them can keep any. It is off because a read
   // or a put through shared memory costs 0.6 of the processor time. Turn it on in a pool without a secret if
   // you don't trust this host's clients, or to compare. See journal/shared-memory.md.

@@ -20,6 +20,7 @@
 #include "node/replica_event.h"
 #include "node/serve/heavy_hitters.h"
 #include "node/storage_names.h"
+#include "rangewell/keeping.h"
 #include "storage/disk/disk_copy.h"
 #include "storage/eviction/client_pins.h"
 #include "storage/eviction/policy.h"
@@ -155,6 +156,7 @@ class Store {
     std::function<void(uint64_t mark)> on_quota_step = [](uint64_t) {};  // See Trim.
     std::function<void()> on_stale_lease = [] {};                        // See IsInTouch.
     std::function<void()> on_frequent_read = [] {};  // TakeFrequentUsage is soon due. Once for each taking.
+    std::function<Status(uint64_t memory)> may_grow_to = {};
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -237,6 +239,15 @@ class Store {
   // limits. Without one, none applies.
   Keeping PinFor(const Version& version, Duration span, std::optional<uint64_t> budget);
   Time PinnedUntil(const Replica& visited) const { return client_pins_.Until(visited); }
+
+  // One step towards having that much memory: see store_resizing.cc. Gives how many bytes of replicas must
+  // leave before the next can get further. With `evicted`, it takes some out itself, and counts them there.
+  Result<uint64_t> StepTowards(uint64_t memory, ResizeReport* evicted = nullptr);
+  bool HasMemory(uint64_t memory) const {
+    return arena_->page_count() == arena_->InWholeBlocks(memory >> arena_->page_shift());
+  }
+  bool resized() const { return arena_->resized(); }
+  bool GiveUp(const Version& version);  // As if it were evicted. False if it is pinned.
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
@@ -435,10 +446,13 @@ class Store {
   bool AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
                          PageRuns& pages, Awaited& awaited, InTheWay* in_the_way);
   bool RoomIsComing() const;
-  bool Compact(std::string_view name_space);
+  bool Compact(std::optional<std::string_view> name_space);
   std::optional<InTheWay> FindReadsInTheWay(std::string_view name_space);
   void ClearTheWay(const InTheWay& in_the_way, Awaited& awaited);
   void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
+  // Those of store_resizing.cc.
+  void FollowArena();
+  void EvictToShrink(size_t pages, ResizeReport& report);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;

@@ -51,7 +51,7 @@ bool Store::RoomIsComing() const {
 }
 
 // Tries to empty a slab for that namespace's use, and says whether it did.
-bool Store::Compact(std::string_view name_space) {
+bool Store::Compact(std::optional<std::string_view> name_space) {
   const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
   if (candidates.empty()) return false;
   std::unique_lock lock(mutex_);

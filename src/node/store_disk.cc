@@ -293,8 +293,7 @@ Keeping::Outcome Store::Disk::Fetch(const Replica& replica) {
   if (replica.size > store_.capacity() / kLargestFetchOneIn) return Keeping::kNoRoom;
   // Saves that are under way may yet make room.
   if (const auto failed = failed_fetches_.extract(replica.version);
-      failed && Now() < failed.mapped() + kFailedFetchCountsFor &&
-      (tier_.unsaved() - tier_.awaiting_room()).count == 0)
+      failed && Now() < failed.mapped() + kFailedFetchCountsFor && !tier_.MoreWillBeSaved())
     return Keeping::kNoRoom;
   if (fetches_.size() < kMaxFetches && std::ranges::count(fetches_, replica.version) == 0)
     fetches_.push_back(replica.version);

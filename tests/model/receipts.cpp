@@ -29,16 +29,27 @@ enum Rule {
   kEndWhenLanded,  // A receipt that is ended, or found missing, goes on costing tombstones until the head says so.
   kVoidAfterOld,   // An owner that knows no receipts voids them.
   kStayBehind,     // A holder that is behind stays so until its inventory has ended.
+  kCarryPrefixes,  // Trimming carries a prefix's tombstone if its folder had a receipt when it was logged, and has one now.
   kRules,
 };
 constexpr std::array<const char*, kRules> kNames = {"Issue",        "LogChanges",    "Carry",
                                                     "CarryClears",  "NameVersion",   "LogUntilRead",
-                                                    "EndWhenLanded", "VoidAfterOld", "StayBehind"};
+                                                    "EndWhenLanded", "VoidAfterOld", "StayBehind",
+                                                    "CarryPrefixes"};
 
 constexpr int kKeys = 4;
 constexpr int kNamespace = -1;  // The key of a clear's tombstone.
+// Keys are two to a folder. The tombstone of a prefix is kPrefix less its number: first the folders, then the keys.
+constexpr int kPrefix = -2;
+constexpr int kPrefixes = kKeys / 2 + kKeys;
 constexpr size_t kBudget = 3;   // Tombstones, beside those that are carried.
 constexpr int kSteps = 400;
+
+int FolderOf(int name) { return kPrefix - name < kKeys / 2 ? kPrefix - name : (kPrefix - name - kKeys / 2) / 2; }
+bool Covers(int name, int key) {
+  if (name > kPrefix) return name == key || name == kNamespace;
+  return kPrefix - name < kKeys / 2 ? key / 2 == FolderOf(name) : key == kPrefix - name - kKeys / 2;
+}
 
 // A version is the time of its put.
 using Objects = std::map<int, int>;
@@ -63,12 +74,13 @@ struct Log {
   int checkpoint = 0;
   std::vector<std::pair<int, int>> tombstones;  // A key, and the time of its change.
   std::set<Receipt> receipts;
+  std::set<int> for_folders;  // The prefixes whose tombstones receipts may depend on.
   bool kept_by_old = false;
 };
 
 class Run {
  public:
-  Run(int seed, int without) : random_(seed), without_(without) {
+  Run(int seed, int without) : random_(seed), without_(without), prefixes_(seed % 4 == 0) {
     for (int i = 0; i < 3; ++i) holders_.push_back({.disk = seed % 3 != 0 && i > 0});
   }
 
@@ -90,7 +102,9 @@ class Run {
  private:
   bool With(Rule rule) const { return rule != without_; }
   int Choose(int count) { return static_cast<int>(random_() % count); }
-  bool IsEnded(int key, int version) { return version < ended_[key] || version < ended_[kNamespace]; }
+  bool IsEnded(int key, int version) {
+    return std::ranges::any_of(ended_, [&](auto each) { return Covers(each.first, key) && version < each.second; });
+  }
 
   void Step() {
     const int id = Choose(static_cast<int>(holders_.size()));
@@ -101,6 +115,7 @@ class Run {
     if (draw < 20) return Remove(key);
     if (draw < 21) return Clear();
     if (draw < 26) return Evict(holder, key);
+    if (draw < 29 && prefixes_ && !old_) return Change(kPrefix - Choose(kPrefixes), /*indexed=*/true);
     if (draw < 40) return Change(kKeys + now_, /*indexed=*/true);  // Another key's.
     if (draw < 50) return Land();
     if (draw < 58) return Trim();
@@ -124,7 +139,7 @@ class Run {
   bool IsOnRoster(const Holder& holder) const { return IsAwaited(holder) && holder.synced >= landed_.base; }
   bool IsIndexed(const Holder& holder) const { return holder.present || (holder.known && IsOnRoster(holder)); }
   bool HasReceipt(int key) const {
-    return std::ranges::any_of(in_force_, [&](const Receipt& each) { return key == kNamespace || each.key == key; });
+    return std::ranges::any_of(in_force_, [&](const Receipt& each) { return key <= kPrefix ? each.key / 2 == FolderOf(key) : Covers(key, each.key); });
   }
 
   // A change that needs a tombstone takes effect when that lands.
@@ -135,7 +150,8 @@ class Run {
       return IsOnRoster(holder) && (!holder.known || holder.objects.contains(key));
     });
     const bool receipt = With(kLogChanges) && (HasReceipt(key) || (unsure_ && With(kLogUntilRead)));
-    if (key >= kKeys || key == kNamespace || on_a_disk || passes_by || receipt) {
+    if (key <= kPrefix && (HasReceipt(key) || unsure_)) draft_.for_folders.insert(key);
+    if (key >= kKeys || key <= kNamespace || on_a_disk || passes_by || receipt) {
       draft_.tombstones.emplace_back(key, now_);
       Land();
     }
@@ -143,7 +159,7 @@ class Run {
     for (Holder& holder : holders_) {
       if (!holder.present) continue;
       for (int each = 0; each < kKeys; ++each) {
-        if (each == key || key == kNamespace) Evict(holder, each);
+        if (Covers(key, each)) Evict(holder, each);
       }
     }
   }
@@ -179,9 +195,14 @@ class Run {
       all.erase(all.begin());
       draft_.base = std::max(draft_.base, time);
       const bool latest = std::ranges::none_of(all, [&](auto each) { return each.first == key && each.second > time; });
-      if (latest && HasReceipt(key) && With(key == kNamespace ? kCarryClears : kCarry)) all.emplace_back(key, time);
+      const bool wanted = HasReceipt(key) && (key > kPrefix || draft_.for_folders.contains(key));
+      if (latest && wanted && With(key <= kPrefix ? kCarryPrefixes : key == kNamespace ? kCarryClears : kCarry)) {
+        all.emplace_back(key, time);
+      } else if (latest) {
+        draft_.for_folders.erase(key);
+      }
     }
-    if (all.size() > kBudget + kKeys + 1) broken_ = "the log has outgrown its bound";
+    if (all.size() > kBudget + kKeys + 1 + kPrefixes) broken_ = "the log has outgrown its bound";
   }
 
   void Issue(int id) {
@@ -261,7 +282,7 @@ class Run {
         return each.key == key && (each.version == version || !With(kNameVersion));
       });
       const bool has_tombstone = std::ranges::any_of(draft_.tombstones, [&](auto each) {
-        return (each.first == key || each.first == kNamespace) && version < each.second;
+        return Covers(each.first, key) && version < each.second;
       });
       redeemed += behind && has_receipt && !has_tombstone ? 1 : 0;
       return has_tombstone || (behind && !has_receipt);
@@ -275,6 +296,7 @@ class Run {
 
   std::mt19937 random_;
   const int without_;
+  const bool prefixes_;
   int now_ = 0;
   std::string broken_;
   std::map<int, int> ended_;  // By key: older versions have been removed or replaced.

@@ -1103,6 +1103,36 @@ BUGS = [
         "      store_.SetClocks(shards_.ShardsOf(other.number), reading);",
     ),
     Bug(
+        "clear: an inventory is not held against prefixes",
+        "src/meta/log/tombstones.cc",
+        "prefixes_.Any(last_namespace_.second.first, key, ends)",
+        "false",
+    ),
+    Bug(
+        "clear: a prefix's tombstone is trimmed though its folder has receipts",
+        "src/meta/log/tombstones.cc",
+        "prefix->folder() != 0 && receipts_.MayHaveFolder(prefix->folder())",
+        "false",
+    ),
+    Bug(
+        "pins: a copy leaves its source's pin behind",
+        "src/node/store.cc",
+        "if (copy) AddClientPin(replica, now + copy->pinned_for);",
+        "",
+    ),
+    Bug(
+        "pins: a drain does not hand a pin over",
+        "src/node/repair/repairer.cc",
+        "> copy_->roll_call->pinned_for()",
+        "> Duration::max()",
+    ),
+    Bug(
+        "explain: an eviction passes for a remove",
+        "src/meta/index/fates.cc",
+        "return wire::EVICTED;",
+        "return wire::REMOVED;",
+    ),
+    Bug(
         "clear: no tombstone before the pass",
         "src/meta/index/clears.cc",
         "catalog_.tenure().tombstones().Add(job.name, job.before, /*of_put=*/false, [] {});",

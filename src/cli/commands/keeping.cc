@@ -1,4 +1,4 @@
-// `rangewell explain`, `pin` and `prefetch`.
+// `rangewell explain`, `pin`, `prefetch` and `resize`.
 
 #include <fmt/format.h>
 
@@ -84,6 +84,24 @@ Status Prefetch(const PoolOptions& pool, const KeepCommand& command) {
   const auto client = Connect(pool);
   if (!client.ok()) return client.status();
   return Report(command.keys, (*client)->Prefetch(command.keys, FromSeconds(pool.timeout)), "prefetched");
+}
+
+Status Resize(const PoolOptions& pool, const ResizeCommand& command) {
+  const auto client = Connect(pool);
+  if (!client.ok()) return client.status();
+  const Result<ResizeReport> report =
+      (*client)->Resize(command.node, command.memory, FromSeconds(command.timeout));
+  if (!report.ok()) return report.status();
+  fmt::print("{} had {}, and has {} until it restarts\n", command.node, FormatSize(report->memory_before),
+             FormatSize(report->memory));
+  const auto show = [](std::string_view verb, const ResizeReport::Amount& amount, std::string_view meaning) {
+    fmt::print("{:<14}{} replicas ({}) {}\n", verb, amount.replicas, FormatSize(amount.bytes), meaning);
+  };
+  show("moved", report->moved, "to other nodes");
+  show("shed", report->shed, "that another node has too");
+  if (report->left_on_disk.replicas > 0) show("left on disk", report->left_on_disk, "that its drives have");
+  show("dropped", report->evicted, "that had nowhere to go");
+  return {};
 }
 
 }  // namespace rangewell::cli

@@ -213,6 +213,10 @@ Status RunNode(const NodeOptions& options) {
   if (Status fits = CheckMemoryFits(config.memory, 1, options.disks.size());
       !fits.ok() && !options.overcommit)
     return fits;
+  if (!options.overcommit)
+    config.may_grow_to = [disks = options.disks.size()](uint64_t size) {
+      return CheckMemoryFits(size, 1, disks);
+    };
   if (config.domain.empty()) config.domain = DefaultDomain();
   const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();

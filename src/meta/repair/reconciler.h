@@ -37,6 +37,8 @@ class Reconciler {
   // Whether its put was completed here, and all its replicas were evicted soon afterwards. False if unknown.
   bool WasEvictedYoung(const Version& version) const;
 
+  void OrderRepair(Entry& entry, NodeId target);  // Also for a copy that no loss calls for.
+
   ReplicaSets& replica_sets() { return replica_sets_; }
   Spares& spares() { return spares_; }
 
@@ -59,7 +61,6 @@ class Reconciler {
   Time Repair(Entry& entry);
   Time RepairDueAt(const Entry& entry) const;
   RepairQueue::Outcome TryRepair(Entry& entry);
-  void OrderRepair(Entry& entry, NodeId target);
   Time NextRetry(Duration pause);
   void TidyAway(Entry& entry);
   void Forget(Entry& entry);

@@ -89,7 +89,7 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
                               Answer(link, id, wire::ResponseMessage(outcome));
                             }});
     case wire::Order::VACATE:
-      if (!store_.draining()) return answer(false);
+      if (!store_.draining() && !order.resizing()) return answer(false);
       return repairer_.Add({.key = order.key(),
                             .version = version,
                             .digest = order.digest(),
@@ -97,13 +97,16 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
                             .sources = {order.sources().begin(), order.sources().end()},
                             .done =
                                 [this, &link, id, answer, version](wire::Answer outcome) {
+                                  if (outcome == wire::BUSY)
+                                    return Answer(link, id, wire::ResponseMessage(outcome));
                                   if (outcome != wire::QUEUED) return answer(outcome == wire::OK);
                                   wire::Message pinned = wire::ResponseMessage(wire::QUEUED);
                                   pinned.mutable_response()->set_pinned_ms(
                                       wire::ToPinMillis(store_.Locate(version).pinned_for));
                                   Answer(link, id, std::move(pinned));
                                 },
-                            .vacate = true});
+                            .vacate = true,
+                            .evicts = order.resizing() && order.sources_size() < order.replica_set_size()});
     case wire::Order::LOCATE:
     case wire::Order::PIN:
     case wire::Order::PREFETCH:

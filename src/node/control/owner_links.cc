@@ -184,7 +184,7 @@ wire::Message OwnerLinks::Heartbeat() const {
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_uptime_us(wire::ToMicros(loop_.Now() - started_));
   heartbeat.set_domain(config_.domain);
-  heartbeat.set_memory(config_.memory);
+  heartbeat.set_memory(store_.resized() ? store_.capacity() : config_.memory);
   heartbeat.set_largest_object(store_.capacity());
   heartbeat.set_used(stats.used);
   SetRoom(heartbeat.mutable_room(), store_.room());

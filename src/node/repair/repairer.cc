@@ -96,6 +96,7 @@ void Repairer::Vacate() {
   const Job& job = jobs_.front();
   copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
     if (!all_present) return GiveUpOnSources();
+    if (jobs_.front().evicts) return Finish(store_.GiveUp(jobs_.front().version) ? wire::OK : wire::BUSY);
     // Its owner then has the others pin theirs.
     if (store_.Locate(jobs_.front().version).pinned_for > copy_->roll_call->pinned_for())
       return Finish(wire::QUEUED);

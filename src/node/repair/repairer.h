@@ -27,6 +27,7 @@ class Repairer final : transfer::Download::Observer {
     // RETRY if it was cancelled; or BUSY if it, or a copy before it, has waited for kRepairPatience.
     std::function<void(wire::Answer)> done;
     bool vacate = false;  // The replica here is to be dropped, if all the sources have theirs.
+    bool evicts = false;  // And that leaves the object with fewer, so it counts as an eviction.
     Time added = {};
   };
 

@@ -1,5 +1,6 @@
 #include "node/serve/session.h"
 
+#include "node/serve/resize_request.h"
 #include "node/serve/short_requests.h"
 #include "wire/fields.h"
 
@@ -88,6 +89,8 @@ wire::Message Session::AnswerShortRequest(const wire::Message& message) {
       return AnswerRecheck(store, worker_.traffic(), message.recheck());
     case wire::Message::kWillKeep:
       return AnswerWillKeep(store, message.will_keep());
+    case wire::Message::kResize:
+      return AnswerResize(store, worker_.traffic().incarnation, message.resize());
     case wire::Message::kIdentify:
       return AnswerIdentify(worker_.traffic().incarnation);
     case wire::Message::kListSlabs:

@@ -62,7 +62,7 @@ bool Sharing::Pay(Viewer viewer, size_t pages, Charge& charge) const {
 }
 
 bool Sharing::PayForSlabs(Viewer viewer, const StoredObject& object, Charge& charge) {
-  std::vector<bool> seen(arena_->slab_count());
+  std::vector<bool> seen(arena_->slab_limit());
   for (const PageRun& run : object.runs()) {
     const size_t slab = arena_->SlabOf(run.first);
     if (seen[slab]) continue;

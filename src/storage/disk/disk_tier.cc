@@ -334,6 +334,16 @@ bool DiskTier::HasRoom(const OnDrive& drive, const Replica& replica) const {
   return FreeBytesOn(drive) > BytesOnDrive(replica, drive.log->geometry());
 }
 
+bool DiskTier::MoreWillBeSaved() const {
+  if (unsaved().count > awaiting_room().count) return true;
+  if (awaiting_room_.entries.empty()) return false;
+  const Replica& next = *awaiting_room_.entries.front().replica;
+  return heap_bytes_ + HeapBytesFor(AmountOf(next)) <= heap_limit_ &&
+         std::ranges::any_of(drives_, [&](const OnDrive& drive) {
+           return !drive.log->resting() && !drive.log->spent() && HasRoom(drive, next);
+         });
+}
+
 // What fills blocks up can make an object take twice its size, or a little more.
 uint64_t DiskTier::FreeBytes(uint64_t page_size) const {
   if (heap_bytes_ + HeapBytesFor(unsaved()) + heap_limit_ / 1024 > heap_limit_) return 0;

@@ -110,7 +110,8 @@ class DiskTier {
   // These are parts of that.
   Amount unsaved() const { return waiting_.amount + awaiting_room() + saving_.amount; }
   Amount awaiting_room() const { return awaiting_room_.amount; }
-  Amount held_up() const;  // Those that are being saved, while any drive lags.
+  bool MoreWillBeSaved() const;  // Without another call. What awaits room may do so for ever.
+  Amount held_up() const;        // Those that are being saved, while any drive lags.
   Amount saved() const { return saved_.amount; }
   Amount declined() const { return declined_.amount; }
   size_t heap_being_saved() const { return heap_being_saved_; }  // At most.

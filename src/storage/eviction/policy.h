@@ -64,6 +64,7 @@ class EvictionPolicy {
   virtual void SetSpare(Replica& replica, bool spare) = 0;
   // It may have become of a kind that earlier searches did not find it to be.
   virtual void NoteKind(Replica& /*replica*/) {}
+  virtual void NoteCapacity(size_t /*pages*/) {}  // The node has been resized.
 
   // A spare that should go before any other replica. The caller then makes it no spare.
   virtual Choice ChooseSpare(const Search& search) = 0;

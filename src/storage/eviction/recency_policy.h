@@ -38,6 +38,7 @@ class RecencyPolicy final : public EvictionPolicy {
   void Touch(Replica& replica, Time now) override;
   void SetSpare(Replica& replica, bool spare) override;
   void NoteKind(Replica& replica) override;
+  void NoteCapacity(size_t pages) override { capacity_ = pages; }
   Choice ChooseSpare(const Search& search) override;
   Choice ChooseVictim(const Search& search) override;
   size_t PagesOfOldSpares() override;
@@ -86,7 +87,7 @@ class RecencyPolicy final : public EvictionPolicy {
   void Requeue(Entry& entry, Time now);
   void RequeueSpare(Entry& entry, Time now);
 
-  const uint64_t capacity_;
+  uint64_t capacity_;
   uint64_t written_ = 0;        // Pages, since the start.
   uint64_t giving_way_at_ = 0;  // The rank of the last victim, if it went in place of the oldest.
   // The next to go comes first, in both.

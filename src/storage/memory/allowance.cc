@@ -26,7 +26,9 @@ size_t TrimHeap() {
 }
 
 Allowance::Allowance(std::shared_ptr<Arena> arena)
-    : arena_(std::move(arena)), base_(BaseFor(arena_->page_count() * arena_->page_size())) {}
+    : arena_(std::move(arena)),
+      base_(BaseFor(arena_->page_count() * arena_->page_size())),
+      entitlement_(base_ / arena_->page_count()) {}
 
 size_t Allowance::OverheadOf(std::string_view key, size_t tables) {
   return sizeof(Replica) + key.size() + kBytesBesideRecord + tables;
@@ -93,7 +95,7 @@ void Allowance::CountShare(const Replica& replica, int sign) {
   by_excess_.erase({excess, replica.mark()});
   replicas += sign;
   if (replicas == 0) return void(shares_.erase(share));
-  const size_t entitlement = replica.pages * (base_ / arena_->page_count());
+  const size_t entitlement = replica.pages * entitlement_;
   excess += sign * (int64_t{replica.overhead} - static_cast<int64_t>(entitlement));
   by_excess_.emplace(excess, replica.mark());
 }

@@ -30,6 +30,7 @@ class Allowance {
   static size_t OverheadOf(std::string_view key, size_t tables);
 
   explicit Allowance(std::shared_ptr<Arena> arena);
+  void FollowArena() { base_ = BaseFor(arena_->page_count() * arena_->page_size()); }  // It has been resized.
 
   size_t limit() const { return granted() - std::min(holes_, arena_->lent_bytes()); }
   size_t used() const { return used_; }
@@ -82,7 +83,8 @@ class Allowance {
   void CountShare(const Replica& replica, int sign);
 
   const std::shared_ptr<Arena> arena_;
-  const size_t base_;
+  size_t base_;
+  const size_t entitlement_;  // For each page.
   size_t used_ = 0;
   size_t holes_ = 0;
   size_t large_since_measured_ = 0;

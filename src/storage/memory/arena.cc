@@ -21,6 +21,7 @@ constexpr size_t kSlabsPerAudience = 8;
 constexpr size_t kMinAudiences = 2;
 constexpr size_t kBlocksInLargeObject = 4;  // From this size on, objects take only whole blocks.
 constexpr size_t kMaxLentOneIn = 2;
+constexpr size_t kMaxGrowth = 8;  // It reserves address space for so many times its first size.
 
 // A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
 // kept apart, memory passes between them a slab at a time. Elsewhere it does so once: see BeginLoanToKernel.
@@ -44,29 +45,35 @@ Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes, access::Credential
   if (page_count == 0 || page_count > UINT32_MAX / 2) {
     return Status(Code::kInvalid, fmt::format("a node cannot have {} bytes of memory: try 256MiB", bytes));
   }
-  std::optional<io::MappedRange> memory = io::MappedRange::Reserve(page_count << page_shift);
+  const size_t most_pages = std::min<size_t>(kMaxGrowth * page_count, UINT32_MAX / 2) >> block_shift
+                                                                                             << block_shift;
+  std::optional<io::MappedRange> memory = io::MappedRange::Reserve(most_pages << page_shift);
+  if (!memory) memory = io::MappedRange::Reserve(page_count << page_shift);
   if (!memory) {
     return Status(Code::kInvalid, fmt::format("cannot reserve {} bytes: give the node less memory", bytes));
   }
   if (!access::KeysOf(credentials)->secrets) credentials = nullptr;
   return std::unique_ptr<Arena>(
-      new Arena(std::move(*memory), page_shift, block_shift, std::move(credentials)));
+      new Arena(std::move(*memory), page_count, page_shift, block_shift, std::move(credentials)));
 }
 
-Arena::Arena(io::MappedRange memory, int page_shift, int block_shift, access::CredentialsPtr credentials)
+Arena::Arena(io::MappedRange memory, size_t page_count, int page_shift, int block_shift,
+             access::CredentialsPtr credentials)
     : memory_(std::move(memory)),
       page_shift_(page_shift),
       pages_per_block_(size_t{1} << block_shift),
       credentials_(std::move(credentials)),
       pages_per_slab_(
-          SlabBytes(memory_.bytes().size(), page_size() << block_shift, credentials_ != nullptr) >>
+          SlabBytes(page_count << page_shift, page_size() << block_shift, credentials_ != nullptr) >>
           page_shift),
       filled_(memory_.bytes().size() / io::kHugePageBytes + 1),
-      free_pages_(page_count()) {
-  for (size_t first = 0; first < page_count(); first += pages_per_slab_) {
-    const size_t pages = std::min(pages_per_slab_, page_count() - first);
-    slabs_.emplace_back(PageRun{static_cast<PageNumber>(first), static_cast<uint32_t>(pages)});
+      page_count_(page_count),
+      free_pages_(page_count) {
+  for (size_t first = 0; first < memory_.bytes().size() >> page_shift_; first += pages_per_slab_) {
+    const size_t pages = std::min(pages_per_slab_, page_count - std::min(page_count, first));
+    places_.emplace_back(PageRun{static_cast<PageNumber>(first), static_cast<uint32_t>(pages)});
   }
+  slabs_ = std::span(places_).first(slab_count());
 }
 
 size_t Arena::PagesFor(uint64_t bytes) const {
@@ -113,7 +120,7 @@ Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
     if (slab.used > 0 && !slab.audience.nobody() && slab.audience.name_space != name_space)
       others.insert(slab.audience.name_space);
   }
-  return others.size() < std::max(kMinAudiences, slabs_.size() / kSlabsPerAudience) ? own : Audience();
+  return others.size() < std::max(kMinAudiences, slab_count() / kSlabsPerAudience) ? own : Audience();
 }
 
 // An object is split only if no run can hold it, and then over the longest ones. So short runs are left to
@@ -191,7 +198,7 @@ PageRun Arena::Take(Slab& slab, size_t most) {
 }
 
 Buffer Arena::BytesOf(size_t slab) const {
-  return memory_.bytes().subspan(slab * pages_per_slab_ << page_shift_, slabs_[slab].size << page_shift_);
+  return memory_.bytes().subspan(slab * pages_per_slab_ << page_shift_, places_[slab].size << page_shift_);
 }
 
 // Gives an empty slab new memory. Its earlier audience keeps the old, and so sees nothing of what follows.
@@ -245,7 +252,7 @@ std::optional<Arena::SharedSlab> Arena::SharedSlabAt(const std::byte* address,
   const size_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(Address(0));
   if (offset >= memory_.bytes().size()) return std::nullopt;
   const size_t index = SlabOf(static_cast<PageNumber>(offset >> page_shift_));
-  const Slab& slab = slabs_[index];
+  const Slab& slab = places_[index];
   if (IsFrozen(index) || !slab.ReadableWith(grant)) return std::nullopt;
   return SharedSlab{index, slab.serial, BytesOf(index), &slab.descriptor};
 }
@@ -266,10 +273,10 @@ bool Arena::Slab::MayTakePagesOf(const Slab& other) const {
          audience.revocations >= other.audience.revocations;
 }
 
-std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::string_view name_space) const {
+std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::optional<std::string_view> name_space) const {
   if (frozen_slabs_ > 0) return {};
   std::lock_guard lock(mutex_);
-  const Audience audience = AudienceFor(name_space);
+  const auto audience = name_space ? std::optional(AudienceFor(*name_space)) : std::nullopt;
   std::map<std::string_view, std::vector<const Slab*>> with_room;  // By namespace.
   for (const Slab& slab : slabs_) {
     if (slab.used < slab.size) with_room[slab.audience.name_space].push_back(&slab);
@@ -277,7 +284,7 @@ std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::string_view name_space) 
   std::vector<Occupancy> found;
   for (size_t index = 0; index < slabs_.size(); ++index) {
     const Slab& slab = slabs_[index];
-    if (slab.used == 0 || slab.Serves(audience)) continue;
+    if (slab.used == 0 || (audience && slab.Serves(*audience))) continue;
     size_t room = 0;
     for (const Slab* other : with_room[slab.audience.name_space]) {
       if (other->MayTakePagesOf(slab)) room += other->size - other->used;
@@ -319,8 +326,8 @@ size_t Arena::LendableBytes(size_t pages_to_keep) const {
   std::lock_guard lock(mutex_);
   const auto empty = std::ranges::count_if(slabs_, [&](const Slab& slab) { return MayLend(slab); });
   const size_t unneeded = (free_pages() - std::min(free_pages(), pages_to_keep)) / pages_per_slab_;
-  return slab_bytes() *
-         std::min({static_cast<size_t>(empty), unneeded, slabs_.size() / kMaxLentOneIn - lent_slabs_});
+  return slab_bytes() * std::min({static_cast<size_t>(empty), unneeded,
+                                  std::max<size_t>(slab_count() / kMaxLentOneIn, lent_slabs_) - lent_slabs_});
 }
 
 io::Descriptor Arena::LendSlab() {

@@ -47,7 +47,7 @@ class Arena {
 
   // Whether a reader of the object in this allocated page may be left able to see the page.
   bool MayExpose(PageNumber page) const {
-    return !IsFrozen(SlabOf(page)) && !slabs_[SlabOf(page)].audience.nobody();
+    return !IsFrozen(SlabOf(page)) && !places_[SlabOf(page)].audience.nobody();
   }
 
   // Whether the kernel may be lent pages of this namespace's, for a socket. It can show their later contents
@@ -75,7 +75,8 @@ class Arena {
     size_t slab;
     size_t used_pages;
   };
-  std::vector<Occupancy> SlabsToVacate(std::string_view name_space) const;
+  // Without a namespace, any slab qualifies.
+  std::vector<Occupancy> SlabsToVacate(std::optional<std::string_view> name_space) const;
   // Copies pages that nobody is writing to other slabs, and gives the copies. None if there is no room.
   PageRuns Copy(PageRun run);
   bool IsEmpty(size_t slab) const;
@@ -86,6 +87,13 @@ class Arena {
   void ReclaimSlab();         // One must be lent.
   size_t lent_bytes() const { return lent_slabs_ * slab_bytes(); }
   size_t PrivateBytes() const;  // Those in use that are not in shared memory.
+
+  // See arena_resizing.cc for these three. The first two change only slabs that are empty, and Shrink only
+  // one. Grow does nothing, and gives false, unless it can add all.
+  bool Grow(size_t pages);
+  size_t Shrink(size_t most_pages, io::Descriptor& memory);  // Closing `memory` frees it.
+  size_t PagesToGrowBy() const;
+  bool resized() const { return resized_; }
 
   // For restarts: see arena_restarts.cc.
   struct SlabMemory {
@@ -110,11 +118,12 @@ class Arena {
   size_t SlabOf(PageNumber page) const { return page >> std::countr_zero(pages_per_slab_); }
   int page_shift() const { return page_shift_; }
   size_t page_size() const { return size_t{1} << page_shift_; }
-  size_t page_count() const { return memory_.bytes().size() >> page_shift_; }
+  size_t page_count() const { return page_count_; }
   // How many pages one that is in use can keep from another namespace.
   size_t pages_blocked_by_one() const { return credentials_ || KernelLoansRevoked() ? pages_per_slab_ : 1; }
   bool keeps_namespaces_apart() const { return credentials_ != nullptr; }
-  size_t slab_count() const { return slabs_.size(); }
+  size_t slab_count() const { return (page_count() + pages_per_slab_ - 1) / pages_per_slab_; }
+  size_t slab_limit() const { return places_.size(); }  // Above the index of any, whatever its size becomes.
   size_t slab_bytes() const { return pages_per_slab_ << page_shift_; }
   size_t free_pages() const { return free_pages_; }
 
@@ -134,7 +143,7 @@ class Arena {
   struct Slab {
     explicit Slab(PageRun pages) : size(pages.count), free(pages) {}
 
-    size_t size;  // In pages. The last slab may be short.
+    size_t size;  // In pages. It may be short, or have none.
     size_t used = 0;
     uint64_t serial = 0;  // 0 while it has no memory, or only such as nobody has seen or written.
     Audience audience;
@@ -150,7 +159,8 @@ class Arena {
     bool MayTakePagesOf(const Slab& other) const;
   };
 
-  Arena(io::MappedRange memory, int page_shift, int block_shift, access::CredentialsPtr credentials);
+  Arena(io::MappedRange memory, size_t page_count, int page_shift, int block_shift,
+        access::CredentialsPtr credentials);
 
   void NoteNamespaceLocked(std::string_view name_space);
   bool KernelLoansRevoked() const { return has_lent_to_kernel_ && has_several_namespaces_; }
@@ -160,6 +170,7 @@ class Arena {
   io::Descriptor CopyToNewMemory(size_t index, std::unique_lock<std::mutex>& lock);
   io::Descriptor Renew(size_t slab);
   io::Descriptor Assign(size_t slab, const Audience& audience);
+  io::Descriptor SetSize(size_t slab, size_t pages);
   Slab* BestFit(const Audience& audience, size_t count);
   PageRun Take(Slab& slab, size_t most);
   bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == pages_per_slab_; }
@@ -172,13 +183,16 @@ class Arena {
   std::vector<std::atomic<bool>> filled_;     // For each huge page, whether NoteFilled has seen it.
 
   mutable std::mutex mutex_;
-  std::vector<Slab> slabs_;
+  std::vector<Slab> places_;  // For all its address space.
+  std::span<Slab> slabs_;     // Those of them that have ever had pages.
   uint64_t last_serial_ = 0;
   size_t warmed_bytes_ = 0;
   std::optional<std::string> first_namespace_;  // `mutex_` guards this, and changes to the next two.
   std::atomic<bool> has_several_namespaces_ = false;
   std::atomic<bool> has_lent_to_kernel_ = false;
   std::atomic<bool> may_lend_to_kernel_ = true;
+  std::atomic<size_t> page_count_;
+  std::atomic<bool> resized_ = false;
   std::atomic<size_t> free_pages_;
   std::atomic<size_t> lent_slabs_ = 0;
   std::atomic<size_t> frozen_slabs_ = 0;  // Changed under `mutex_`.

@@ -45,7 +45,7 @@ std::vector<Arena::SlabMemory> Arena::TakeSlabsInUse() {
 
 void Arena::Adopt(SlabMemory memory, std::span<const PageRun> used) {
   std::lock_guard lock(mutex_);
-  Slab& slab = slabs_.at(memory.index);
+  Slab& slab = places_.at(memory.index);
   RW_CHECK(slab.serial == 0 && slab.vacant());
   io::PlaceForReading(BytesOf(memory.index).first(memory.bytes), memory.descriptor);
   slab.descriptor = std::move(memory.descriptor);

@@ -14,7 +14,7 @@ bool Arena::WarmSome() {
   constexpr size_t kStepBytes = 16 * kMiB;
   io::Descriptor replaced;  // Closing it frees memory, so it waits until the lock is released.
   std::unique_lock lock(mutex_);
-  if (warmed_bytes_ == memory_.bytes().size()) return false;
+  if (resized_ || warmed_bytes_ == page_count() << page_shift_) return false;
   const size_t index = warmed_bytes_ / slab_bytes();
   // Each slab takes a descriptor, and connections need those more than an unused slab does.
   if (std::cmp_greater_equal(index, sysconf(_SC_OPEN_MAX) / 4)) return false;
@@ -32,6 +32,7 @@ bool Arena::WarmSome() {
   const bool supplied = io::Populate(step);
   lock.lock();
   if (slab.lent) replaced = Renew(index);
+  if (slab.size == 0) io::PlacePrivateMemory(step);
   return supplied;
 }
 

@@ -10,7 +10,9 @@ namespace rangewell::storage {
 
 class FreeRuns {
  public:
-  explicit FreeRuns(PageRun all) { Insert(all); }
+  explicit FreeRuns(PageRun all) {
+    if (all.count > 0) Insert(all);
+  }
 
   uint32_t longest() const { return longest_; }
   const absl::btree_map<PageNumber, uint32_t>& by_place() const { return by_place_; }

@@ -13,7 +13,7 @@ bool IsOnlyPin(const Pin& pin) {
 }  // namespace
 
 MemoryTier::MemoryTier(std::shared_ptr<Arena> arena)
-    : arena_(std::move(arena)), slabs_(arena_->slab_count()) {}
+    : arena_(std::move(arena)), slabs_(arena_->slab_limit()) {}
 
 MemoryTier::Unpacked* MemoryTier::UnpackedOf(const Replica& replica) {
   return replica.memory != nullptr && !replica.memory->packed ? static_cast<Unpacked*>(replica.memory)

@@ -118,6 +118,7 @@ TEST_P(Pinning, GivesWayOnlyToAPutThatCannotFitBesideIt) {
   EXPECT_TRUE(put(kMemory / 2));
   EXPECT_EQ(sim->nodes()[0].node->stats().broken_pins, 0);
   EXPECT_TRUE(put(kMemory - kSize));
+  other.client->ClearAsync({}, [](const Result<uint64_t>&) {});
 }
 
 TEST_P(Pinning, AQuotaEvictsTheOthersAndBoundsThePins) {

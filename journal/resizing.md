@@ -1,0 +1,32 @@
+# Resizing a node
+
+## The problem
+
+The memory is borrowed from serving hosts, which will want it back. The only way was a restart with less `--memory`, which [moves nothing](bugs/less-memory-lost-last-copies.md) to other nodes.
+
+## Moving replicas
+
+| Option | Verdict |
+| --- | --- |
+| Drain until it fits, and cancel | The least code. But a draining node takes no puts, a pool with two domains refuses it, it moves the most recently used first and not last copies, and a caller that dies leaves the node draining |
+| A flag on each copy, which the reconciler treats as draining | Six places ask whether a node stays, and the flag would have to outlast takeovers |
+| **The caller drives it, one replica at a time** | Chosen. No server keeps anything between two steps, so there is nothing to lose in a takeover or to clean up after Ctrl-C |
+
+A move is a repair's copy and then a drain's vacating, with its roll call. In between, the object has a surplus copy, as after a cancelled drain.
+A draining node tells no spare that it will keep the object, and a shrinking one does. So the owner first has one of the holders that stay cease to be a spare.
+
+An owner says "no room" only when it has every node's inventory. Otherwise a takeover would look like a full pool, and the resize would evict.
+
+The simulator's seeds found one mistake. A node took a shed for a move if it was named enough other holders, though two of those shared a failure domain. The object then lacked a replica that nobody had recorded as evicted.
+A story found another: with a drive, the last step evicted what was still waiting to be saved.
+
+## Giving memory back
+
+Slabs could already be short, and be emptied into each other for another namespace. So a resize sets the length of an empty slab, to 0 if need be, and needs no new state. The size is exact to a block.
+Growth needs address space that was reserved at the start, since pages are numbered in one range. That is eight times the first size. The allocator looks only at slabs that have ever had pages, so the reserve costs a put nothing.
+
+## Open
+
+- A step copies up to one slab on an I/O thread while puts wait, as passing a slab to another namespace does. Its effect on reads' latency has not been measured.
+- A replica never moves within its own failure domain.
+- The size does not outlast a restart.

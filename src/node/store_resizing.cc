@@ -1,0 +1,89 @@
+// How a Store changes its size. To shrink, it empties a slab into the others and gives its memory back. That
+// takes free pages, which come from replicas that the caller has had moved, or in the end from evictions.
+#include <fmt/format.h>
+
+#include "node/store_disk.h"
+
+namespace rangewell::node {
+
+void Store::FollowArena() {
+  std::lock_guard lock(mutex_);
+  allowance_.FollowArena();
+  policy_->NoteCapacity(arena_->page_count());
+}
+
+Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
+  io::Descriptor given_back;  // Closing it takes a while, so it waits until puts can go on.
+  std::lock_guard making_room(room_mutex_);
+  const size_t now = arena_->page_count(), wanted = arena_->InWholeBlocks(memory >> arena_->page_shift());
+  if (adopting_ || wanted == now) return 0;
+  if (wanted > now) {
+    if (Status fits = hooks_.may_grow_to ? hooks_.may_grow_to(memory) : Status(); !fits.ok()) return fits;
+    if (!arena_->Grow(wanted - now)) {
+      return Status(
+          Code::kInvalid,
+          fmt::format("this run of the node can have at most {} bytes: restart it with more --memory",
+                      (now + arena_->PagesToGrowBy()) * arena_->page_size()));
+    }
+    FollowArena();
+    return 0;
+  }
+  if (std::lock_guard lock(mutex_); EndClientPins(), client_pins_.cost() > memory / 4 * 3) {
+    return Status(Code::kBusy,
+                  fmt::format("clients have pinned {} bytes on it, which may be three quarters of "
+                              "its memory at most: end some pins, or drain it",
+                              client_pins_.cost()));
+  }
+
+  const size_t lacking = now - wanted;
+  const auto shrink = [&] { return arena_->Shrink(lacking, given_back) > 0; };
+  if (shrink() || (Compact(std::nullopt) && shrink())) {
+    FollowArena();
+    return 0;
+  }
+  bool shed = false;
+  while (relays_.Shed()) shed = true;
+  // Otherwise only transfers are in the way, or the thawing of kept memory.
+  if (shed || arena_->frozen_slabs() > 0 || !arena_->SlabsToVacate(std::nullopt).empty()) return 0;
+  // A slab's pages can move only to those of its own namespace, so it may take more than a slab's worth.
+  const size_t slab = arena_->slab_bytes() / arena_->page_size(), free = arena_->free_pages();
+  if (evicted != nullptr) EvictToShrink(free < slab ? slab - free : 1, *evicted);
+  const size_t needed = std::max(lacking, slab);
+  return (free < needed ? needed - free : 1) * arena_->page_size();
+}
+
+// What a drive has, or has free room for, goes first.
+void Store::EvictToShrink(size_t pages, ResizeReport& report) {
+  const Arrival cause{{}, Arrival::kRepair};
+  if (disk_) disk_->SaveAhead(cause, pages, storage::DiskTier::Saving::kForCopy);
+  for (size_t left = kReplicasPerLock; left > 0 && pages > 0; --left) {
+    Pin victim;  // Freed after the lock is released.
+    std::lock_guard lock(mutex_);
+    Replica* next = disk_ ? disk_->NextSaved() : nullptr;
+    if (disk_ && next == nullptr) {
+      if (disk_->tier().MoreWillBeSaved()) break;
+      next = disk_->tier().NextToLeave(storage::DiskTier::Among::kAllButSaving,
+                                       std::bind_front(&Store::MustStay, this));
+    }
+    if (next == nullptr) next = ChooseVictim({}, cause).replica;
+    if (next == nullptr) break;
+    ResizeReport::Amount& amount = disk_ && disk_->tier().Open(*next) ? report.left_on_disk : report.evicted;
+    ++amount.replicas;
+    amount.bytes += next->size;
+    pages -= std::min<size_t>(pages, next->pages);
+    victim = DemoteOrLose(*next, {});
+  }
+}
+
+bool Store::GiveUp(const Version& version) {
+  Pin victim;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica == nullptr || replica->client_pinned) return false;
+  ++stats_.evictions;
+  namespaces_.CountEviction(*replica);
+  victim = Lose(*replica, ReplicaEvent::kEvicted);
+  return true;
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,95 @@
+// A node that shrinks loses no object for which the pool has room.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class Resizing : public Story {
+ protected:
+  static constexpr uint64_t kMemory = 8 * kMiB;
+
+  void Fill(const std::string& name, int count, uint32_t replicas) {
+    for (int i = 0; i < count; ++i) keys_.push_back(Put(name + std::to_string(i), replicas).key);
+  }
+
+  Result<ResizeReport> Resize(
+      uint64_t memory, const io::Callback& meanwhile = [] {}) {
+    std::optional<Result<ResizeReport>> report;
+    sim->Resize(0, node(), memory, 50s, [&](Result<ResizeReport> ended) { report = std::move(ended); });
+    meanwhile();
+    Until([&] { return report.has_value(); });
+    return report.value_or(Status(Code::kTimeout, ""));
+  }
+
+  Program& node() { return sim->nodes()[0]; }
+  int64_t WithHolders(size_t count) {
+    return std::ranges::count_if(keys_, [&](const std::string& key) { return Holders(key).size() == count; });
+  }
+
+ private:
+  std::vector<std::string> keys_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Resizing, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(Resizing, MovesWhatDoesNotFitAndThenGrowsAgain) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Fill("two ", 15, 2);
+  Fill("one ", 20, 1);
+  sim->AddNode(kMemory);
+  sim->AwaitServing();
+  const auto report = Resize(kMiB, [&] {
+    sim->RunFor(5ms);
+    if (GetParam() % 2 == 0) sim->Kill(sim->metas()[0]);
+  });
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_EQ(node().node->store().capacity(), kMiB);
+  EXPECT_GE(report->moved.replicas, 10);
+  sim->RunFor(20s);
+  EXPECT_EQ(WithHolders(0), 0);
+  EXPECT_GE(WithHolders(2) + WithHolders(3), 15);
+  EXPECT_EQ(sim->truth().evictions(), 0);
+
+  EXPECT_EQ(Resize(9 * kMemory).status().code(), Code::kInvalid);
+  EXPECT_EQ(Resize(3 * kMemory)->memory, 3 * kMemory);
+  sim->RunFor(5s);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "large", 2 * kMemory, 30s, /*replicas=*/1)).yes);
+}
+
+TEST_P(Resizing, InAFullPoolGivesUpSecondCopiesBeforeLastOnes) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("one ", 15, 1);
+  sim->AddNode(21 * kSize + kSize / 2);
+  sim->AwaitServing();
+  Fill("two ", 20, 2);
+  const auto report = Resize(kMemory / 2);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_GE(report->shed.replicas, 10);
+  EXPECT_EQ(WithHolders(0), 0);
+}
+
+TEST_P(Resizing, WithNowhereToGoEvictsTheOldestButNoPinnedObject) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 35, 1);
+  for (const char* key : {"0", "1"}) EXPECT_CODE(sim->Await(sim->Pin(0, key, 1h)), kOk);
+  EXPECT_EQ(Resize(2 * kSize).status().code(), Code::kBusy);
+  EXPECT_EQ(WithHolders(0), 0);
+  const auto report = Resize(kMemory / 2);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_EQ(report->evicted.replicas, 15);
+  EXPECT_EQ(WithHolders(0), 15);
+  for (const char* key : {"0", "1", "34"}) EXPECT_CODE(Read(key), kOk);
+  EXPECT_EQ(Read("2").status.miss_reason(), MissReason::kEvicted);
+}
+
+TEST_P(Resizing, UsesTheFreeRoomOfItsDrive) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory / 2, .drives = 1});
+  Fill("", 15, 1);
+  const auto report = Resize(kMemory / 4);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_GE(report->left_on_disk.replicas, 5);
+  EXPECT_EQ(WithHolders(0), 0);
+}
+
+}  // namespace
+}  // namespace rangewell::sim
