@@ -31,29 +31,27 @@ nb::object ToPython(const Explanation& found) {
                                     reason, seconds(found.gone_for));
 }
 
-template <typename T>
-nb::object EachToPython(const std::vector<Result<T>>& results) {
-  nb::list outcomes;
-  for (const Result<T>& result : results) {
-    if (result.status().code() == Code::kInvalid) return ToException(result.status());
-    outcomes.append(result.ok() ? ToPython(*result) : ToException(result.status()));
-  }
-  return outcomes;
+nb::object ToPython(const ObjectInfo& info) {
+  const nb::bytes attributes(info.attributes.data(), info.attributes.size());
+  return Classes::Get().object_info(info.size, info.version.ToString(), info.holders, attributes);
 }
+
+size_t WorkFor(const ObjectInfo& info) { return kWorkPerObject + info.attributes.size(); }
+size_t WorkFor(const Explanation&) { return kWorkPerObject; }
+size_t WorkFor(bool) { return kWorkPerRepeat; }
 
 }  // namespace
 
-nb::object Answers::TakeSome() {
+template <typename T>
+nb::object Answers<T>::TakeSome() {
   nb::list answers;
   Status failure;
   nb::object exception;  // Keys that failed alike share it.
   for (size_t work = 0; taken_ < results_.size() && work < kWorkAtATime; ++taken_) {
-    const Result<ObjectInfo> info = std::move(results_[taken_]);
+    const Result<T> info = std::move(results_[taken_]);
     if (info.ok()) {
-      const nb::bytes attributes(info->attributes.data(), info->attributes.size());
-      answers.append(
-          Classes::Get().object_info(info->size, info->version.ToString(), info->holders, attributes));
-      work += kWorkPerObject + attributes.size();
+      answers.append(ToPython(*info));
+      work += WorkFor(*info);
       continue;
     }
     if (info.status().code() == Code::kInvalid) Raise(info.status());
@@ -68,9 +66,9 @@ nb::object Answers::TakeSome() {
   return nb::make_tuple(answers, results_.size() - taken_);
 }
 
-nb::object ToOutcomes(const std::vector<Result<bool>>& results) { return EachToPython(results); }
-
-nb::object ToOutcomes(const std::vector<Result<Explanation>>& results) { return EachToPython(results); }
+template class Answers<ObjectInfo>;
+template class Answers<Explanation>;
+template class Answers<bool>;
 
 nb::object ToReport(const Result<ResizeReport>& report) {
   if (!report.ok()) return ToException(report.status());

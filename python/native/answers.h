@@ -1,4 +1,4 @@
-// The results of a stat, handed to Python a few at a time so that a deadline or another task can cut in.
+// The results for many keys, handed to Python a few at a time so that a deadline or another task can cut in.
 #pragma once
 
 #include <vector>
@@ -8,21 +8,18 @@
 
 namespace rangewell::python {
 
+template <typename T>
 class Answers {
  public:
-  explicit Answers(std::vector<Result<ObjectInfo>> results) : results_(std::move(results)) {}
+  explicit Answers(std::vector<Result<T>> results) : results_(std::move(results)) {}
 
   // Returns a list of the next few, and how many are left. Raises ValueError for a key that is not valid.
   nb::object TakeSome();
 
  private:
-  std::vector<Result<ObjectInfo>> results_;
+  std::vector<Result<T>> results_;
   size_t taken_ = 0;
 };
-
-// An outcome for each key, or else a ValueError if the call was not valid.
-nb::object ToOutcomes(const std::vector<Result<bool>>& results);
-nb::object ToOutcomes(const std::vector<Result<Explanation>>& results);
 
 nb::object ToReport(const Result<ResizeReport>& report);  // A dict, or an exception.
 

@@ -422,12 +422,13 @@ class Caller {
 
   template <typename Issue>
   std::unique_ptr<Call> AboutKeys(nb::handle keys, nb::handle timeout, Issue issue) {
-    const Duration limit = ToTimeout(timeout);
+    Duration limit = ToTimeout(timeout);
     Pace pace(kMaxCallTime, /*large=*/true);
     std::vector<std::string> names = ToKeys(keys, pace);
+    limit -= kMaxCallTime - pace.time_left();
     return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
       issue(client, std::move(names), limit, stop, [mailbox](auto results) {
-        mailbox->Finish([results = std::move(results)] { return ToOutcomes(results); });
+        mailbox->Finish([answers = Answers(std::move(results))]() mutable { return answers.TakeSome(); });
       });
     });
   }

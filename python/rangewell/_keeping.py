@@ -1,10 +1,11 @@
 """The operations that explain where objects are, and that change where they are kept."""
 
+import time
 from collections.abc import Iterable
 
 from rangewell import _native
 from rangewell._errors import Error
-from rangewell._operations import Operation, Wait
+from rangewell._operations import Operation, Wait, answers_of
 from rangewell._types import Explanation, Key
 
 
@@ -20,9 +21,8 @@ def explain_many(
     client: _native.Caller, keys: Iterable[Key], timeout: float = 5.0
 ) -> Operation[list[Explanation | Error]]:
     """Like `explain`, for up to 65,536 keys. A key's failure is returned in its place."""
-    call = client.explain(keys, timeout)
-    yield Wait(call)
-    return call.result()
+    began = time.monotonic()
+    return (yield from answers_of(client.explain(keys, timeout), began + timeout))
 
 
 def pin(
@@ -33,9 +33,8 @@ def pin(
     Each key gets True, or else its failure: `Miss`, or `Busy` past the namespace's budget for pins. So test
     it with `is True`. A remove, a clear or a ttl still ends a pinned object.
     """
-    call = client.pin(keys, seconds, timeout)
-    yield Wait(call)
-    return call.result()
+    began = time.monotonic()
+    return (yield from answers_of(client.pin(keys, seconds, timeout), began + timeout))
 
 
 def prefetch(
@@ -46,9 +45,8 @@ def prefetch(
     Each key gets True once it is there, or else its failure. It evicts nothing, so that is `Busy` if there is
     no other way to make room.
     """
-    call = client.prefetch(keys, timeout)
-    yield Wait(call)
-    return call.result()
+    began = time.monotonic()
+    return (yield from answers_of(client.prefetch(keys, timeout), began + timeout))
 
 
 def resize(

@@ -374,15 +374,22 @@ def stat_each(
         if not isinstance(keys, Sized):
             raise  # There is no telling how many answers are owed.
         return [late] * len(keys)
+    return (yield from answers_of(call, began + timeout))
+
+
+def answers_of(
+    call: "_native.Call[tuple[list[T | Error], int]]", deadline: float
+) -> Operation[list[T | Error]]:
+    """Waits for a call that has an answer for each of many keys, and hands them back in time."""
     yield Wait(call)
-    cutoff = max(began + timeout, time.monotonic()) + _HAND_BACK_FOR
+    cutoff = max(deadline, time.monotonic()) + _HAND_BACK_FOR
     answers, left = call.result()
     while left and time.monotonic() < cutoff:
         yield Wait(call)  # It has ended, so this only gives an event loop a turn.
         more, left = call.result()
         answers += more
     if left:
-        answers += [Timeout("the stat's time ran out while its answers were being handed back")] * left
+        answers += [Timeout("the call's time ran out while its answers were being handed back")] * left
     return answers
 
 

@@ -65,9 +65,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
                  first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
                },
            .on_stale_lease = [this, &first_loop] { first_loop.Post([this] { owner_links_->RenewLease(); }); },
-           .on_frequent_read =
-               [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); },
- .may_grow_to = config.may_grow_to},
+           .on_frequent_read = [this,
+                                &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); },
+           .may_grow_to = config.may_grow_to},
           config.eviction_policy),
       egress_(first_loop) {}
 

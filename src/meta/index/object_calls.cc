@@ -35,6 +35,7 @@ struct ObjectCalls::Round {
   std::string key;
   uint64_t serial = 0;
   Respond respond;  // Null once it has ended.
+  bool unpins = false;
   std::vector<Holder> holders = {};
   size_t awaited = 0;
   std::unique_ptr<io::Timer> timer = {};
@@ -62,7 +63,8 @@ uint64_t ObjectCalls::BudgetOn(const NodeInfo& node, std::string_view key) const
 
 void ObjectCalls::Handle(const wire::ObjectCall& call, Entry& entry, const Respond& respond) {
   const bool pins = call.kind() == wire::ObjectCall::PIN;
-  const auto round = std::make_shared<Round>(call.kind(), entry.key, entry.serial, respond);
+  const auto round =
+      std::make_shared<Round>(call.kind(), entry.key, entry.serial, respond, pins && call.pin_ms() == 0);
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
     if (copy.state != Copy::kHeld) continue;
@@ -147,7 +149,11 @@ wire::Message ObjectCalls::Conclude(const Round& round, const Entry& entry) {
     return wire::ResponseMessage(wire::QUEUED, "it is on its way from a disk");
   // A copy that is being made may have been told of no pin.
   const auto left_out = [&](const Copy& copy) {
-    if (!copy.expected() || !services_.roster[copy.node].up()) return false;
+    const NodeInfo& node = services_.roster[copy.node];
+    if (!copy.expected()) return false;
+    // One that is down would come back without the pin, or with it. The wait ends when it counts as away.
+    if (!node.up())
+      return round.unpins || (round.kind == wire::ObjectCall::PIN && services_.roster.IsWorthAwaiting(node));
     const auto holder = std::ranges::find(holders, copy.node, &Round::Holder::node);
     if (holder == holders.end()) return round.kind == wire::ObjectCall::PIN;
     return !holder->Said(wire::OK) && !holder->Said(wire::BUSY);

@@ -83,6 +83,13 @@ def test_the_command_pins_what_it_finds(pool, shared_pool, namespace) -> None:
     assert (pin("k", "--for", "0"), pool.explain("k").pinned_for) == (0, 0)
 
 
+def test_keys_that_fail_alike_share_an_exception(pool) -> None:
+    """Making one for each would end a large call late."""
+    outcomes = pool.pin(map(str, range(65536)), 1, timeout=0)
+    assert len(outcomes) == 65536
+    assert len(set(map(id, outcomes))) < 1000
+
+
 def test_under_asyncio(shared_pool, namespace) -> None:
     async def use() -> None:
         async with await rangewell.connect_async(shared_pool.address, namespace) as pool:

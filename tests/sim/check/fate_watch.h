@@ -15,6 +15,8 @@ class FateWatch {
       : pool_(pool), history_(history), absences_(absences), violations_(violations) {}
 
   void Observe(Program& node, const node::ReplicaEvent& event);
+  // A put may take effect on its other holders though this one dies before it publishes.
+  void Sealed(Program& node, const Version& version) { stories_[version].holders.insert(&node); }
   void Killed(const Program& node) { killed_at_[&node] = pool_.now(); }
   void Ended(const Call& call);
 

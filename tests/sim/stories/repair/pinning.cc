@@ -71,6 +71,21 @@ TEST_P(Pinning, OutlastsTakeoversRestartsRepairsAndDrains) {
   EXPECT_EQ(InMemory("k"), 2);
 }
 
+TEST_P(Pinning, ItAndItsEndWaitForAHolderThatRestarts) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  for (const Duration span : {1h, 0h}) {
+    sim->StopToRestart(sim->nodes()[0]);
+    sim->RunFor(500ms);
+    const Call& pin = sim->Pin(0, "k", span);
+    sim->RunFor(1s);
+    sim->Resume(sim->nodes()[0]);
+    EXPECT_CODE(sim->Await(pin), kOk);
+    sim->AwaitServing();
+    EXPECT_EQ(sim->nodes()[0].node->stats().pinned_bytes > 0, span > 0s);
+  }
+}
+
 TEST_P(Pinning, ADrainHandsItToAHolderThatWasAway) {
   Begin({.nodes = 2, .node_memory = kMemory});
   Put("k");
