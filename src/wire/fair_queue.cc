@@ -5,7 +5,8 @@
 namespace rangewell::wire {
 namespace {
 
-// The loop's other work may have been a pause, which tenants must not make twice as long.
+// The loop's other work may have been a pause, which tenants must not make twice as long. So they get more
+// than this only if that work took as long before the last round too.
 constexpr Duration kMaxExtra = 20ms;
 
 }  // namespace
@@ -39,7 +40,8 @@ void FairQueue::RunTimed(Tenant& tenant, const io::Callback& work) {
 void FairQueue::StartRound() {
   std::erase_if(tenants_, [](const auto& entry) { return entry.second.waiting.empty(); });
   // One slice a turn would starve them while other work fills each turn of the loop.
-  const Duration extra = std::min<Duration>(loop_.Now() - others_began_, kMaxExtra);
+  const Duration others = loop_.Now() - others_began_;
+  const Duration extra = std::min(others, std::max(kMaxExtra, std::exchange(others_before_, others)));
   for (auto& [id, tenant] : tenants_) {
     for (tenant.used = -extra / std::ssize(tenants_); tenant.used < slice_ && !tenant.waiting.empty();) {
       const io::Callback work = std::move(tenant.waiting.front());

@@ -47,6 +47,7 @@ class FairQueue {
   std::unique_ptr<io::Timer> next_round_;
   // When the next round was asked for, put off by all that tenants have run since.
   Time others_began_;
+  Duration others_before_{};  // What all else took before the last round.
 };
 
 }  // namespace rangewell::wire

@@ -42,6 +42,24 @@ TEST(FairQueue, AStepThatQueuesTheNextOneStillYieldsAfterASlice) {
   EXPECT_EQ(steps, 50);
 }
 
+TEST(FairQueue, TenantsKeepTheirShareThoughEveryTurnOfTheLoopIsLong) {
+  ManualLoop loop;
+  FairQueue queue(loop);
+  int steps = 0;
+  int turns = 0;
+  const auto timer = loop.NewTimer();
+  const std::function<void()> others = [&] {
+    ++turns;
+    loop.now += 200ms;
+    if (steps < 2000) timer->Set(loop.now, others);
+  };
+  timer->Set(loop.now, others);
+  for (int i = 0; i < 2000; ++i) queue.Run(0, [&] { ++steps, loop.now += 1ms; });
+  loop.RunFor(1min);
+  EXPECT_EQ(steps, 2000);
+  EXPECT_LE(turns, 2000 / 200 + 3);
+}
+
 TEST(FairQueue, TenantsGetAsMuchOfABusyLoopAsItsOtherWorkDoes) {
   for (const auto& [others, slices] : {std::pair(10ms, 6), std::pair(5000ms, 11)}) {
     ManualLoop loop;
