@@ -15,6 +15,7 @@ constexpr Duration kAwayAfter = 2s;
 // A node's label is newer than any receipt by then, unless one of its drives is held.
 constexpr Duration kLabelledWithin = 20s;
 constexpr Duration kLookForReturnsEvery = 5s;
+constexpr size_t kCellsPerEntry = 16;
 constexpr size_t kEntriesPerStep = 256;
 
 // What the nodes that have caught up stand for.
@@ -126,10 +127,26 @@ void AbsentHolders::EndNeedless() {
   }
 }
 
-// One cell at a time, so that changes can pass in between. A takeover's inventories lack what was evicted
-// during it, and every node's receipts for those would be hundreds of cells in each shard.
+// A cell's worth at a time, so that changes can pass in between. Each entry needs witnesses, so holders that
+// have few receipts share one.
 void AbsentHolders::WriteSome() {
   if (writing_ || catalog_.tenure().tombstones().ledger_is_full()) return;
+  for (size_t cells = 0, written = 0; cells < kCellsPerEntry && written < Receipts::kPerCell; ++cells) {
+    const std::optional<uint64_t> address = NextToWrite();
+    if (!address) break;
+    written += receipts_.WriteSome(*address);
+    writing_ = true;
+  }
+  if (!writing_) return;
+  catalog_.tenure().log().WhenCounted(lifetime_.Guard([this] {
+    writing_ = false;
+    if (services_.membership.confirmed() && passing_for_.empty()) WriteSome();
+  }));
+}
+
+// A takeover's inventories lack what was evicted during it, and every node's receipts for those would be
+// hundreds of cells in each shard.
+std::optional<uint64_t> AbsentHolders::NextToWrite() const {
   const NamedDrives& drives = catalog_.tenure().checkpoints().drives();
   for (const uint64_t address : receipts_.Addresses()) {
     const Receipts::Holder& holder = receipts_.HolderAt(address);
@@ -138,16 +155,12 @@ void AbsentHolders::WriteSome() {
       const NodeInfo& node = services_.roster[away.first];
       return !node.displaced && StableHash(node.address()) == address;
     };
-    if (services_.loop.Now() < holder.first_unwritten + kLabelledWithin &&
-        std::ranges::none_of(away_, is_there) &&
-        std::ranges::none_of(holder.drives, [&](uint64_t id) { return drives.IsLeftOut(id); }))
-      continue;
-    writing_ = true;
-    return receipts_.WriteSome(address, lifetime_.Guard([this] {
-      writing_ = false;
-      if (services_.membership.confirmed() && passing_for_.empty()) WriteSome();
-    }));
+    if (services_.loop.Now() >= holder.first_unwritten + kLabelledWithin ||
+        std::ranges::any_of(away_, is_there) ||
+        std::ranges::any_of(holder.drives, [&](uint64_t id) { return drives.IsLeftOut(id); }))
+      return address;
   }
+  return std::nullopt;
 }
 
 // Those of a node that is running go with its drives' names.

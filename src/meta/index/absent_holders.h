@@ -32,6 +32,7 @@ class AbsentHolders {
   void ContinuePass();
   void EndNeedless();
   void WriteSome();
+  std::optional<uint64_t> NextToWrite() const;
   std::vector<uint64_t> ToForget(const std::string& address) const;
 
   Catalog& catalog_;

@@ -12,7 +12,6 @@
 namespace rangewell::meta {
 namespace {
 
-constexpr size_t kPerCell = 1024;
 constexpr int kMaxCells = 1024;  // The head lists them, and is written again with every entry.
 
 constexpr HashOfKey kAnyFolder = 0;  // It stands for those that an earlier release left out.
@@ -147,7 +146,7 @@ void Receipts::MakeRoom(uint64_t address, size_t count) {
   }
 }
 
-void Receipts::WriteSome(uint64_t address, io::Callback counted) {
+size_t Receipts::WriteSome(uint64_t address) {
   Account& account = accounts_.at(address);
   const size_t count = std::min(account.unwritten.size(), kPerCell);
   MakeRoom(address, count);
@@ -176,7 +175,7 @@ void Receipts::WriteSome(uint64_t address, io::Callback counted) {
     head.add_receipt_cells(id);
     head.set_receipts_kept_in(log_.term());
   }
-  log_.WhenCounted(std::move(counted));
+  return count;
 }
 
 // They stay in force until no later owner can find them.

@@ -49,8 +49,10 @@ class Receipts {
   // The version is alive, and no change of its key is under way. The receipt is in force at once.
   void Issue(const NodeInfo& holder, std::string_view key, const Version& version, std::string_view digest);
   void NoteDrive(uint64_t address, uint64_t drive);  // It was last there.
-  // Writes one cell of the holder's receipts, and ends others' if they would not fit beside them.
-  void WriteSome(uint64_t address, io::Callback counted);
+  // Writes one cell of the holder's receipts, and ends others' if they would not fit beside them. Says
+  // how many it has written.
+  static constexpr size_t kPerCell = 1024;
+  size_t WriteSome(uint64_t address);
   void End(uint64_t address);
 
   // These go by the address's hash.
