@@ -154,9 +154,11 @@ void Resolver::AskAround(Entry& entry) {
   const auto silent = [&](const wire::Caller* server) { return IsSilent(server, now); };
   const Router::Route route = router_.RouteFor(entry.first);
   wire::Caller* other = silent(route.standby) ? ThirdServer(router_, route, loop_) : route.standby;
-  if (other != nullptr && silent(entry.second.owner)) {
+  const bool wanted = std::ranges::any_of(entry.second.waiters,
+                                          [&](const Waiter& each) { return each.request.deadline > now; });
+  if (wanted && other != nullptr && silent(entry.second.owner)) {
     Ask(entry, *other, /*awaited=*/false);
-  } else if (route.standby != nullptr && silent(route.standby) && !silent(entry.second.owner)) {
+  } else if (wanted && route.standby != nullptr && silent(route.standby) && !silent(entry.second.owner)) {
     Ask(entry, *entry.second.owner, /*awaited=*/false);  // It may have restarted.
   }
   entry.second.timer->Set(now + kAskAroundEvery, [this, &entry] { AskAround(entry); });

@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kSyncTimeout = 2s;
 constexpr Duration kRetryAfter = 100ms;
+// In a larger pool, the nodes are asked about a key only once its servers have missed three renewals.
+constexpr size_t kMostNodesAskedOnSuspicion = 128;
+constexpr Duration kGoneAfter = 3 * kRenewalInterval;
 constexpr size_t kFreedPerTurn = 2048;
 constexpr size_t kMaxReported = size_t{1} << 20;  // In all the pool's shards.
 
@@ -235,8 +238,22 @@ bool Standby::AskNodes(uint32_t shard, const std::string& key, wire::Placement& 
     const Mirror& mirror = mirrors_[shard];
     const Time changed_until = std::min(loop_.Now(), membership_.confirmed() ? mirror.owned_since : kNever);
     if (changed_until < mirror.fed_at + kSilenceLimit) return false;
+    if (roster_.count_up() > kMostNodesAskedOnSuspicion && AnotherAnswersFor(shard)) return false;
   }
   return canvass_.Lookup(key, placement);
+}
+
+// A reader also turns to this server when the shard's own are only slow. A question to every node would slow
+// them further, and bring more readers.
+bool Standby::AnotherAnswersFor(uint32_t shard) const {
+  const Watches& watches = membership_.watches();
+  const auto renews = [&](const wire::Member* member) {
+    const Watch* watch = member != nullptr && member->id() != member_ ? watches.Find(member->id()) : nullptr;
+    return watch != nullptr && watch->unchanged_for < kGoneAfter;
+  };
+  return mirrors_[shard].owned_since == kNever && loop_.Now() < watches.last_poll() + kTakeoverWait &&
+         (renews(wire::OwnerOf(membership_.map(), shard)) ||
+          renews(wire::StandbyOf(membership_.map(), shard)));
 }
 
 void Standby::TakeReport(NodeId holder, const wire::Inventory::Item& item) {

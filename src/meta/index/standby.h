@@ -40,7 +40,7 @@ class Standby {
   // An index may be behind, so this never says "miss". If it is false, `placement` keeps its answer, and may
   // gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
-  // As Canvass::Lookup, unless this server's index of the shard is recent.
+  // As Canvass::Lookup, unless this server's index of the shard is recent, or another server has one.
   bool AskNodes(uint32_t shard, const std::string& key, wire::Placement& placement);
   bool AwaitsNodes(const std::string& key) const { return canvass_.Awaits(key); }
   // A node has a replica, and the shard's owner may be unable to say so.
@@ -70,6 +70,7 @@ class Standby {
   bool Apply(uint64_t owner, const wire::Changes& changes);
   bool Apply(Link& link, const wire::Changes::Change& change, Index& index);
   std::optional<NodeId> Resolve(Named& node);
+  bool AnotherAnswersFor(uint32_t shard) const;
   bool IsOutOfDate(uint32_t shard) const;
   void Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next);
   void Tidy();

@@ -5,11 +5,15 @@
 
 namespace rangewell::sim {
 
-inline uint64_t Messages(std::string_view kind, wire::Direction direction = wire::Direction::kSent) {
+inline wire::MessageCount CountOf(std::string_view kind, wire::Direction direction = wire::Direction::kSent) {
   for (const wire::MessageCount& count : wire::MessageCounts()) {
-    if (count.kind == kind && count.direction == direction) return count.messages;
+    if (count.kind == kind && count.direction == direction) return count;
   }
-  return 0;
+  return {};
+}
+
+inline uint64_t Messages(std::string_view kind, wire::Direction direction = wire::Direction::kSent) {
+  return CountOf(kind, direction).messages;
 }
 
 }  // namespace rangewell::sim

@@ -8,36 +8,9 @@ namespace {
 
 class CostOfTakeovers : public Story {
  protected:
-  static constexpr int kNodes = 60;
-
-  struct Cost {
-    int64_t sends = 0;
-    int64_t bytes = 0;
-  };
-
-  // Between that server and the nodes, beyond what the same time costs at rest.
-  Cost CostTo(const Program& server, const std::function<void()>& fault) {
-    const Cost at_rest = Watch(server);
-    fault();
-    const Cost cost = Watch(server);
-    return {cost.sends - at_rest.sends, cost.bytes - at_rest.bytes};
-  }
-
- private:
-  Cost Watch(const Program& server) {
-    std::set<int> nodes;
-    for (const Program& node : sim->nodes()) nodes.insert(node.id());
-    Cost cost;
-    sim->network().on_send = [&](Place from, Place to, size_t bytes) {
-      if (bytes == 0 ||
-          !(from.id == server.id() ? nodes.contains(to.id) : to.id == server.id() && nodes.contains(from.id)))
-        return;
-      ++cost.sends;
-      cost.bytes += static_cast<int64_t>(bytes);
-    };
-    sim->RunFor(5s);
-    sim->network().on_send = nullptr;
-    return cost;
+  // It rises only by those, as long as each lookup at a meta server has one key.
+  uint64_t LookupsAtNodes() {
+    return Messages("lookup", wire::Direction::kReceived) - Total(&meta::Stats::lookups);
   }
 };
 
@@ -50,15 +23,51 @@ TEST_P(CostOfTakeovers, AnHeirAsksNoNodeAboutAKeyHoweverLongItTakes) {
   sim->ledger().ignores = [](const ledger::Scan& scan) { return scan.begin.starts_with(meta::keys::kLogs); };
   sim->Kill(Owner("0"));
   sim->RunFor(2500ms);
-  const auto at_nodes = [&] {
-    return Messages("lookup", wire::Direction::kReceived) - heir.meta->stats().lookups;
-  };
-  const uint64_t before = at_nodes();
+  const uint64_t before = LookupsAtNodes();
   for (int i = 0; i < 20; ++i, sim->RunFor(200ms)) EXPECT_CODE(Read(std::to_string(i), 1), kOk);
   EXPECT_EQ(&Owner("0"), &heir);
   EXPECT_EQ(heir.meta->Describe().shards_served(), 0);
-  EXPECT_EQ(at_nodes(), before);
+  EXPECT_EQ(LookupsAtNodes(), before);
   sim->ledger().ignores = nullptr;
+}
+
+TEST_P(CostOfTakeovers, InALargePoolNoNodeIsAskedUntilAKeysServersHaveStoppedRenewing) {
+  Begin({.nodes = 130, .metas = 3, .shards = 1, .node_memory = 1 << 20});
+  sim->RunFor(25s);  // Until the third has no index left from the start.
+  Put("slow"), Put("dead");
+  Read("absent", 1);
+  Program &owner = Owner("slow"), &standby = Standby("slow");
+  Slow(owner.id(), Client(1).id(), 600ms), Slow(standby.id(), Client(1).id(), 600ms);
+  const uint64_t before = LookupsAtNodes();
+  EXPECT_CODE(Read("slow", 1), kOk);
+  EXPECT_EQ(LookupsAtNodes(), before);
+
+  Heal();
+  sim->Pause(owner), sim->Pause(standby);
+  EXPECT_CODE(Read("dead", 1, 1800ms), kOk);
+  EXPECT_NE(LookupsAtNodes(), before);
+}
+
+TEST_P(CostOfTakeovers, ALookupIsNotRepeatedOnceItsReaderHasGivenUp) {
+  Begin({.metas = 3, .shards = 1});
+  Read("absent", 1);
+  for (const Program& meta : sim->metas()) Slow(meta.id(), Client(1).id(), 900ms);
+  EXPECT_FALSE(Read("k", 1, 100ms).ok());
+  const uint64_t before = Client(1).client->counters().lookups;
+  sim->RunFor(700ms);
+  EXPECT_EQ(Client(1).client->counters().lookups, before);
+}
+
+TEST_P(CostOfTakeovers, TheReceiptsOfNodesThatDieTogetherShareAnEntry) {
+  Begin({.nodes = 20, .clients_per_host = 2, .shards = 1});
+  for (int i = 0; i < 400; ++i) sim->Put(0, std::to_string(i), 100, 30s), sim->RunFor(1ms);
+  sim->AwaitCalls();
+  sim->RunFor(3s);
+  const uint64_t before = Total(&meta::Stats::log_entries);
+  for (int i = 10; i < 18; ++i) sim->Kill(sim->nodes()[i]);
+  sim->RunFor(5s);
+  EXPECT_EQ(Head("0").receipt_cells_size(), 8);
+  EXPECT_LE(Total(&meta::Stats::log_entries) - before, 2);
 }
 
 TEST_P(CostOfTakeovers, AClientIsSentAFewMapsHoweverManyServersThereAre) {
@@ -79,15 +88,25 @@ TEST_P(CostOfTakeovers, AClientIsSentAFewMapsHoweverManyServersThereAre) {
 // The heir attaches it, and hears its report. It asks for the inventory, gets that, and syncs the node. The
 // rest is the news of the members, and the witnesses.
 TEST_P(CostOfTakeovers, ANodeAndAnHeirExchangeAFewMessagesHoweverManyShardsMove) {
-  Begin({.nodes = kNodes, .shards = 64, .node_memory = 1 << 20});
-  for (int i = 0; i < 200; ++i) sim->Put(0, std::to_string(i), 100, 30s), sim->RunFor(1ms);
+  constexpr int kNodes = 120, kObjects = 200, kShards = 32;
+  Begin({.nodes = kNodes, .shards = kShards, .node_memory = 1 << 20});
+  for (int i = 0; i < kObjects; ++i) sim->Put(0, std::to_string(i), 100, 30s), sim->RunFor(1ms);
   sim->AwaitCalls();
   sim->RunFor(15s);
   Program& heir = Standby("0");
-  const Cost cost = CostTo(heir, [&] { sim->Kill(Owner("0")); });
-  EXPECT_EQ(heir.meta->Describe().shards_served(), 64);
-  EXPECT_LE(cost.sends, 8 * kNodes);
-  EXPECT_LE(cost.bytes, 32 * 230 * kNodes);
+  // A heartbeat that answers a node's would have been sent anyway.
+  const auto messages = [] {
+    return Messages("meta_heartbeat") - Messages("node_heartbeat", wire::Direction::kReceived) +
+           Messages("shard_reports") + Messages("inventory") + Messages("response");
+  };
+  const auto bytes = [] { return CountOf("shard_reports").bytes + CountOf("inventory").bytes; };
+  sim->Kill(Owner("0"));
+  sim->RunFor(1s);
+  const uint64_t messages_before = messages(), bytes_before = bytes();
+  sim->RunFor(4s);
+  EXPECT_EQ(heir.meta->Describe().shards_served(), kShards);
+  EXPECT_LT(messages() - messages_before, 7 * kNodes);
+  EXPECT_LT(bytes() - bytes_before, 110 * kNodes * kShards / 2 + 120 * kObjects);
 }
 
 }  // namespace
