@@ -43,6 +43,8 @@ A pin would do that too, but would spend the user's budget.
 
 aiohttp was chosen over FastAPI and uvicorn as one dependency, with a limit on bodies built in, and a client for the example's proxy. The service holds no token. It connects with each caller's, so the pool's own rules and revocations apply, and there is no second copy of them.
 
+I first gave the question about tiers 0.25 s, to spare a router the wait for a silent holder. But an owner waits 0.4 s for one, so the whole key timed out, and its sound holder was left out too. An independent tester, also a model, found that.
+
 ## What routing gains
 
 `bench/engines/routing.py`, with its defaults: four hosts as network namespaces with links of 1 Gbit/s, each with a node and vLLM 0.32 on one core, running SmolLM2-135M in float32. 16 chats of 1,024 tokens take three more turns, two requests at a time.

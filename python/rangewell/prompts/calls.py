@@ -18,7 +18,6 @@ _log = logging.getLogger("rangewell.prompts")
 
 Answer = dict[str, Any]
 
-_HOLDERS_SHARE = 1 / 8  # Of a match's time. A holder that takes longer is no place to send a request to.
 _ERASE_TIMEOUT = 120.0
 _MODELS_AGE, _MODELS_AGE_IF_UNKNOWN = 5.0, 0.1
 _MAX_CACHES = 16
@@ -106,9 +105,7 @@ class Calls:
         """Each token counts once for a host, in the better tier, however many of its nodes have it."""
         pieces, needed = hit.matches[group.layout].pieces, group.blocks_needed(hit.tokens)
         hosts: dict[str, dict[str, int]] = collections.defaultdict(lambda: {"memory": 0, "disk": 0})
-        places = self.pool.explain_many(
-            [piece.key for piece in pieces], timeout=self._timeout * _HOLDERS_SHARE
-        )
+        places = self.pool.explain_many([piece.key for piece in pieces], timeout=self._timeout)
         for piece, place in zip(pieces, places, strict=True):
             blocks = min(piece.stop, needed.stop) - max(piece.start, needed.start)
             if blocks > 0 and not isinstance(place, Exception):

@@ -20,6 +20,7 @@ _STATUSES = {  # The first that fits.
     rangewell.Miss: 409,  # It was evicted after the match.
     rangewell.Busy: 429,
     rangewell.Error: 503,
+    web.RequestPayloadError: 400,
     ValueError: 400,
 }
 
@@ -62,7 +63,7 @@ def _token_of(request: web.Request) -> str:
     if "Origin" in request.headers:  # Any web page can have a browser post to loopback.
         raise rangewell.Denied("this service takes no calls from web pages")
     scheme, _, token = request.headers.get("Authorization", "Bearer").partition(" ")
-    if scheme.lower() != "bearer":
+    if scheme.lower() != "bearer" or not token.isascii():
         raise Unauthorized("send one of the pool's tokens, as `Authorization: Bearer TOKEN`")
     return token.strip()
 

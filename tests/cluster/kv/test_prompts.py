@@ -126,6 +126,8 @@ def test_bad_input_gets_a_clear_error_and_changes_nothing(pool: rangewell.Pool, 
     ]:
         answer = service.call(f"/v1/{path}", body)
         assert answer[0] == status and words in answer[1]["error"], answer
+    assert service.call("/v1/models", Authorization="Bearer é")[0] == 401
+    assert service.call("/v1/match", PROMPT, **{"Content-Encoding": "gzip"})[0] == 400
     assert service.call("/v1/erase", {"cache_salt": "alice"}, Origin="http://localhost")[0] == 403
     assert service.ask("match", **PROMPT, cache_salt="alice")["tokens"] == 160
 
@@ -196,6 +198,16 @@ def test_a_pool_that_is_down_is_not_taken_for_an_empty_one(start_pool) -> None:
         assert service.ask("match", **PROMPT)["tokens"] == 160
         cluster.kill("meta:0")
         assert service.call("/v1/match", PROMPT | {"token_ids": [7] * 99})[0] == 503
+
+
+def test_a_silent_holder_does_not_hide_a_sound_one(start_pool) -> None:
+    cluster = start_pool(nodes=2)
+    with cluster.connect() as pool:
+        save(pool, TOKENS)
+        calls, body = Calls(pool, 2.0), bodies.Body("chat", TOKENS)  # The service's default.
+        eventually(lambda: calls.match(body), despite=(rangewell.Error,))
+        cluster.pause("node:0")
+        assert calls.match(body)["hosts"] == {"127.0.0.1": {"memory": 160, "disk": 0}}
 
 
 def test_a_pinned_prompt_outlasts_a_flood_that_evicts_another(start_pool) -> None:

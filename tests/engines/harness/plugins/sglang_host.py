@@ -15,7 +15,7 @@ from collections.abc import Callable
 import torch
 import triton.language as tl
 from sglang.kernels.ops.attention.fla import chunk_delta_h, op
-from sglang.srt.arg_groups import mamba_hook
+from sglang.srt.arg_groups import mamba_hook, platform_hook
 from sglang.srt.layers.attention.torch_native_backend import IdSpaceKind, TorchNativeAttnBackend
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
@@ -27,6 +27,7 @@ from sglang.srt.models.deepseek_common.attention_backend_handler import (
     AttentionBackendRegistry,
     AttnForwardMethod,
 )
+from sglang.srt.platforms.interface import SRTPlatform
 from triton.runtime import Autotuner
 
 
@@ -43,6 +44,11 @@ def patch() -> None:
         setattr(TorchNativeAttnBackend, name, _with_window_slots(getattr(TorchNativeAttnBackend, name)))
     _let_triton_interpret()
     mamba_hook._platform_supports_mamba_cache_extra_buffer = lambda: True
+    # From 1.0.2 on, a platform is asked about these, and only ARM is left the kernels that Triton interprets.
+    platform_hook.is_host_cpu_arm64 = lambda: True
+    SRTPlatform.supports_linear_attn_extra_buffer = SRTPlatform.supports_speculative_algorithm = (
+        lambda *_: True
+    )
     MambaPoolHost._copy_tensor_pf_lf = staticmethod(_load_recurrent)
     MambaPoolHost._copy_tensor_all_layers_lf_pf = staticmethod(_back_up_recurrent)
 
