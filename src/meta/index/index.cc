@@ -28,6 +28,13 @@ void OpenEntries::Forget(OpenEntry& entry) {
   if (entry.is_linked()) by_use_.erase(by_use_.iterator_to(entry));
 }
 
+void Index::Prefetch(Entries::const_iterator& slot) const {
+  constexpr size_t kCacheLine = 64;
+  if (slot == entries_.end()) return;
+  for (size_t line = 0; line < 3; ++line) __builtin_prefetch(slot->entry + line * kCacheLine);
+  ++slot;
+}
+
 Entry* Index::Open(Entries::const_iterator slot) const {
   if (slot == entries_.end()) return nullptr;
   if (slot->is_packed()) {

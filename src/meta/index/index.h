@@ -61,7 +61,10 @@ class Index {
   template <typename F>
   std::optional<std::string> ForSome(const std::optional<std::string>& key, size_t most, F visit) const {
     Entry unpacked;
-    for (auto next = After(key); next != entries_.end(); ++next) {
+    auto next = After(key), ahead = next;
+    for (int i = 0; i < kPrefetched; ++i) Prefetch(ahead);
+    for (; next != entries_.end(); ++next) {
+      Prefetch(ahead);
       if (next->open() == nullptr) next->packed()->UnpackInto(unpacked);
       visit(std::as_const(next->open() != nullptr ? *next->open() : unpacked));
       if (--most == 0) return std::string(next->key());
@@ -115,6 +118,9 @@ class Index {
   using Entries = absl::btree_set<Slot, Order>;
 
   Entries::const_iterator After(const std::optional<std::string>& key) const;
+  // Otherwise a pass waits for memory at each entry, which is most of its time.
+  static constexpr int kPrefetched = 4;
+  void Prefetch(Entries::const_iterator& slot) const;
   Entry* Open(Entries::const_iterator slot) const;
   void Pack(const Entry& entry) const;
   void Free(const Slot& slot) const;
