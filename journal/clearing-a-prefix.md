@@ -31,7 +31,7 @@ The worst case is one receipt more for each object, if every key has a folder of
 
 ## Checks
 
-`tests/model/receipts.cpp` has prefixes in a quarter of its 100,000 seeds, and finds an ended version back without the new rule. The model came after the code this time. It has no earlier release's receipts without folders, and nothing else tests those.
+`tests/model/receipts.cpp` has prefixes in a quarter of its 100,000 seeds, and finds an ended version back without the new rule. The model came after the code this time. A story has an earlier release's receipts, which the model lacks.
 Taking the prefixes' share of steps from the removes at first hid the need for another rule, `EndWhenLanded`, so they come from the unrelated changes instead.
 
 ## Open

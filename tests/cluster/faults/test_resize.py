@@ -1,12 +1,14 @@
 """A running node gives memory back, or takes more."""
 
+import contextlib
 import threading
 from pathlib import Path
 
 import pytest
 
 import rangewell
-from local_pool import TRANSIENT, contents, eventually
+from cluster.secured import make_token
+from local_pool import PATIENCE, TRANSIENT, contents, eventually
 
 MIB = 1 << 20
 
@@ -87,3 +89,50 @@ def test_a_bad_resize_changes_nothing(shared_pool, pool) -> None:
         with pytest.raises(ValueError):
             pool.resize(address, size)
     assert memory_of(pool, address) == 256 * MIB
+
+
+def test_a_node_of_several_tenants_shrinks_under_puts(start_pool) -> None:
+    """With a secret, each slab holds one namespace."""
+    cluster = start_pool(nodes=2, replicas=1, memory="64MiB", secure=True)
+    address = cluster.processes["node:0"]["listen"]
+    with contextlib.ExitStack() as stack:
+        tenants = [stack.enter_context(cluster.connect(f"tenant{i}")) for i in range(4)]
+        for i in range(160):
+            tenants[i % 4].put(str(i), contents(200_000, i))
+        stop = threading.Event()
+
+        def churn() -> None:
+            while not stop.is_set():
+                with contextlib.suppress(*TRANSIENT):
+                    tenants[0].put("churn", bytes(MIB))
+                    tenants[0].remove("churn")
+
+        writer = threading.Thread(target=churn)
+        writer.start()
+        try:
+            report = tenants[1].resize(address, 12 * MIB, timeout=PATIENCE)
+        finally:
+            stop.set()
+            writer.join()
+        assert (report["memory"], report["evicted"]) == (12 * MIB, 0)
+        assert all(tenants[i % 4].read(str(i)) == contents(200_000, i) for i in range(160))
+
+
+def test_each_call_needs_its_right(start_pool) -> None:
+    cluster = start_pool(nodes=2, secure=True)
+    address = cluster.processes["node:0"]["listen"]
+
+    def allowed(right: str, scope: str) -> list[bool]:
+        with rangewell.connect(cluster.address, token=make_token(cluster, right, scope)) as pool:
+            outcomes = [*pool.explain_many(["k"]), *pool.prefetch(["k"]), *pool.pin(["k"], 1)]
+            for call in (lambda: pool.clear(prefix="other"), lambda: pool.resize(address, 64 * MIB)):
+                try:
+                    outcomes.append(call())
+                except rangewell.Denied as denied:
+                    outcomes.append(denied)
+        return [not isinstance(outcome, rangewell.Denied) for outcome in outcomes]
+
+    assert allowed("admin", "another") == [False] * 5
+    assert allowed("read", "default") == [True] * 2 + [False] * 3
+    assert allowed("write", "default") == allowed("admin", "default") == [True] * 4 + [False]
+    assert allowed("admin", "*") == [True] * 5

@@ -1,4 +1,6 @@
 // A clear of a prefix has the force of any clear, and costs no other key, however many there are.
+#include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
 #include "stories/ledger/overflow.h"
 
 namespace rangewell::sim {
@@ -62,6 +64,33 @@ TEST_P(ClearingPrefixes, OutlastsTakeoversAndAnOverflowOfTheLog) {
   sim->RunFor(20s);
   for (const char* key : {"ann/1", "ann/2", "bob/x/1", "cy1"}) EXPECT_FALSE(Has(key)) << key;
   for (const char* key : {"bob/y/1", "cz", "dee/1"}) EXPECT_TRUE(Has(key)) << key;
+}
+
+TEST_P(ClearingPrefixes, AlsoBesideTheReceiptsOfAnEarlierRelease) {
+  Program& holder = PutOnOneUnknownNode({"ann/1", "bob/1"});
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  LedgerService::Contents contents = sim->ledger().contents();
+  int folders = 0;
+  for (auto& [key, value] : contents.cells) {
+    wire::Receipts receipts;
+    if (!key.starts_with(meta::keys::Receipts(0)) || !meta::ParseChecked({key, value}, receipts)) continue;
+    receipts.clear_with_folders();
+    for (uint64_t& hash : *receipts.mutable_keys()) {
+      if (hash == meta::Receipts::HashOfFolder("sim/ann/")) hash = ++folders;
+    }
+    value = meta::CheckedCell(key, receipts).value.value_or("");
+  }
+  ASSERT_EQ(folders, 1);
+  sim->ledger().Replace(std::move(contents));
+  RestartMetas();
+  sim->RunFor(15s);
+  EXPECT_CODE(Clear("ann/"), kOk);
+  ChangeManyOtherKeys(*sim);
+
+  sim->Resume(holder);
+  sim->RunFor(20s);
+  EXPECT_FALSE(Has("ann/1"));
+  EXPECT_TRUE(Has("bob/1"));
 }
 
 TEST_P(ClearingPrefixes, ThoseThatReceiptsCannotTellApartAreRefusedBeforeTheyFillTheLog) {
