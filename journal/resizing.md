@@ -20,6 +20,9 @@ An owner says "no room" only when it has every node's inventory. Otherwise a tak
 The simulator's seeds found one mistake. A node took a shed for a move if it was named enough other holders, though two of those shared a failure domain. The object then lacked a replica that nobody had recorded as evicted.
 A story found another: with a drive, the last step evicted what was still waiting to be saved.
 
+A test with puts found a third. A node that has just given a slab back is full, while the owners still see its former size and take it for the emptiest. So they sent it puts, for which it evicted last copies, though the resize itself dropped nothing.
+It now refuses such puts until the owners must have heard, and the moves leave an eighth free. Refusing them as they begin was not enough, since with a secret the free pages may be other namespaces'.
+
 ## Giving memory back
 
 Slabs could already be short, and be emptied into each other for another namespace. So a resize sets the length of an empty slab, to 0 if need be, and needs no new state. The size is exact to a block.

@@ -451,6 +451,7 @@ class Store {
   void ClearTheWay(const InTheWay& in_the_way, Awaited& awaited);
   void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
   // Those of store_resizing.cc.
+  bool IsShrinking() const { return resized() && hooks_.now() < shrinking_until_.load(); }
   void FollowArena();
   void EvictToShrink(size_t pages, ResizeReport& report);
 
@@ -499,6 +500,7 @@ class Store {
   bool report_due_ = false;
   Time uses_asked_at_ = kLongAgo;  // For a victim's sake.
   std::atomic<Time> uses_heard_until_ = kLongAgo;
+  std::atomic<Time> shrinking_until_ = kLongAgo;  // Meanwhile it takes no put for which it would evict.
   HeavyHitters most_used_;
   Histogram eviction_ages_;
   Histogram memory_eviction_ages_;

@@ -42,7 +42,7 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
 // lose what has gone already, then relays, and then the least read replicas. The memory comes in time for the
 // writer's next attempt.
 void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
-  if (arrival.cause == Arrival::kRepair) return;
+  if (arrival.cause == Arrival::kRepair || IsShrinking()) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();

@@ -5,6 +5,14 @@
 #include "node/store_disk.h"
 
 namespace rangewell::node {
+namespace {
+
+// While replicas can be moved, this share of the new size is left free for the puts that are under way.
+constexpr size_t kLeftFreeOneIn = 8;
+// Owners may go by its former size for this long, and so send it puts for which others have more room.
+constexpr Duration kOwnersHearWithin = 5s;
+
+}  // namespace
 
 void Store::FollowArena() {
   std::lock_guard lock(mutex_);
@@ -35,7 +43,12 @@ Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
                               client_pins_.cost()));
   }
 
-  const size_t lacking = now - wanted;
+  const size_t lacking = now - wanted, slab = arena_->slab_bytes() / arena_->page_size();
+  const size_t left_free = evicted != nullptr ? 0 : wanted / kLeftFreeOneIn;
+  const size_t needed = std::max(lacking, slab) + left_free;
+  shrinking_until_ = evicted != nullptr ? kLongAgo : hooks_.now() + kOwnersHearWithin;
+  if (const size_t free = arena_->free_pages(); left_free > 0 && free < std::min(lacking, slab) + left_free)
+    return (needed - free) * arena_->page_size();
   const auto shrink = [&] { return arena_->Shrink(lacking, given_back) > 0; };
   if (shrink() || (Compact(std::nullopt) && shrink())) {
     FollowArena();
@@ -46,9 +59,8 @@ Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
   // Otherwise only transfers are in the way, or the thawing of kept memory.
   if (shed || arena_->frozen_slabs() > 0 || !arena_->SlabsToVacate(std::nullopt).empty()) return 0;
   // A slab's pages can move only to those of its own namespace, so it may take more than a slab's worth.
-  const size_t slab = arena_->slab_bytes() / arena_->page_size(), free = arena_->free_pages();
+  const size_t free = arena_->free_pages();
   if (evicted != nullptr) EvictToShrink(free < slab ? slab - free : 1, *evicted);
-  const size_t needed = std::max(lacking, slab);
   return (free < needed ? needed - free : 1) * arena_->page_size();
 }
 

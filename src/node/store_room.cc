@@ -129,6 +129,7 @@ void Store::AskForUsesIfFresh(const Replica* victim) {
 
 // Offers a spare, or else evicts, or at least gets nearer to one of them. False also if a save is awaited.
 bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer) {
+  if (IsShrinking()) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const auto must_stay = std::bind_front(&Store::MustStay, this);

@@ -170,7 +170,7 @@ class Arena {
   io::Descriptor CopyToNewMemory(size_t index, std::unique_lock<std::mutex>& lock);
   io::Descriptor Renew(size_t slab);
   io::Descriptor Assign(size_t slab, const Audience& audience);
-  io::Descriptor SetSize(size_t slab, size_t pages);
+  io::Descriptor SetSize(size_t index, size_t pages);
   Slab* BestFit(const Audience& audience, size_t count);
   PageRun Take(Slab& slab, size_t most);
   bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == pages_per_slab_; }
