@@ -66,6 +66,7 @@ TEST_P(Pinning, OutlastsTakeoversRestartsRepairsAndDrains) {
   sim->Kill(*first[0]);
   Until([&] { return Holders("k").size() == 2; });
   sim->RunFor(15s);
+  for (const Program* holder : Holders("k")) EXPECT_GT(holder->node->stats().pinned_bytes, 0);
   Drain(*first[1]);
   Flood();
   EXPECT_EQ(InMemory("k"), 2);
@@ -95,7 +96,7 @@ TEST_P(Pinning, ADrainHandsItToAHolderThatWasAway) {
   sim->Resume(away);
   sim->AwaitServing();
   away.node->store().PinFor(Latest("k").version, 0s, 0);  // The order may have waited in its socket.
-  sim->AddNode(kMemory);
+  Slow(leaver.id(), sim->AddNode(kMemory).id(), 20ms);    // So the copy goes by the holder that has no pin.
   sim->AwaitServing();
   Drain(leaver);
   Flood();
