@@ -36,5 +36,5 @@ Taking the prefixes' share of steps from the removes at first hid the need for a
 
 ## Open
 
-- Each clear passes twice over the whole index, which is in the order of hashes.
+- Each clear passes twice over the whole index, which is in the order of hashes. One of 11 keys among 100,000 took 0.42 s, in one run on a busy machine.
 - Each logs one or two tombstones in every shard. So it turns the log over as 256 removes would, which matters only to a node that has no receipts.

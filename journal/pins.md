@@ -32,6 +32,13 @@ That is coarse when a small quota meets a large pool: no node's share may hold o
 
 A budget alone does not keep puts in, since copies must bring their pins, and an object may be as large as a node. So a put that cannot fit beside the pins ends some. The rule looks at that one put's size, and not at whether it found room, or a flood of puts under way would break pins.
 
+## What a tester found
+
+A model that tested the first version from outside found that an end of a pin passed by a holder that was restarting, which then came back with a pin of 30 days. Both calls now wait for such a holder.
+It also found calls of 65,536 keys up to 260 ms late, since Python made an exception for each key. They now hand their answers back as a stat does.
+
+Planting bugs showed that the hand-over and the copy's pin covered for each other in every story. Each now has a story that fails without it.
+
 ## Prefetching
 
 It is the promotion that reads already cause, with a queue. Letting it overwrite a full disk would give it more room, but a token that may only read could then evict objects. It takes only what costs nothing, and otherwise says *busy*.

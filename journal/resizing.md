@@ -30,6 +30,6 @@ Growth needs address space that was reserved at the start, since pages are numbe
 
 ## Open
 
-- A step copies up to one slab on an I/O thread while puts wait, as passing a slab to another namespace does. Its effect on reads' latency has not been measured.
+- A step copies up to one slab on an I/O thread while puts wait, as passing a slab to another namespace does. In one run, with three nodes of 1 GiB and the clients on three cores of a very busy machine, a shrink to 200 MiB moved 424 replicas of 1 MiB in 1.5 s. Reads' p99 was 13 ms meanwhile, and 0.7 ms before. None failed. No quiet machine has timed it.
 - A replica never moves within its own failure domain.
 - The size does not outlast a restart.
