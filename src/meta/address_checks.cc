@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "wire/dial.h"
+#include "wire/rest.h"
 
 namespace rangewell::meta {
 namespace {
@@ -26,7 +27,8 @@ void AddressChecks::Check(NodeInfo& node) {
   const auto turn =
       static_cast<int>(roster_.count_up() / 2 + StableHash(node.address()) % (roster_.count_up() + 1));
   const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * turn);
-  if (!node.answering() || loop_.Now() >= node.checked + pause) Ask(node);
+  // Heartbeats come a little early, and the one after would make a pause of 2 s one of 3.
+  if (!node.answering() || loop_.Now() + wire::kHeartbeatSlack >= node.checked + pause) Ask(node);
 }
 
 void AddressChecks::CheckOthers(const std::string& leaver, size_t needed, std::function<void(bool)> done) {
