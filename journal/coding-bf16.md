@@ -39,7 +39,7 @@ The reader divides the object's size by its pages, so nothing else is stored, an
 The cost is that one bad page makes a whole object larger, or plain. A NaN makes escapes of its group, which adds 256 bytes to every slot.
 
 **The same keys for both forms.** The first plan put the code in the `Layout`, and so in the key. Changing the default would then have emptied every cache, and routers would have had to know each engine's setting.
-Now a coded object has a mark after its ids. Older releases already refuse attributes that are not whole ids, so they miss, and never take slots for pages. Their saves fail at such an object, which the changelog warns of.
+Now a coded object has a mark after its ids. Older releases already refuse attributes that are not whole ids, so they miss, and never take slots for pages. Their saves fail at such an object, and a reviewer read that this also suspends their other saves. The changelog warns of both. That is the price of sharing keys.
 
 **No shuffles.** The trial used AVX-512's byte permutes and its compress, which AVX2 and NEON lack. This format packs four quarters of a group lane by lane, so one template serves 2, 16, 32 and 64 bytes.
 Escapes are rare enough for a branch and a scalar loop. In CPU-s/GB, on one busy Sapphire Rapids core, one run, with pages of 64 KiB that were not in the cache:
@@ -75,9 +75,45 @@ I expected chunks that fit the core's own cache to win. They lose to the cost of
 - **A save coded into new memory,** which cost more than the coding: 84 MB took 37 to 40 ms of processor time, and takes 32 to 33 with reused memory. Plain takes 21 to 27.
 - **The decoder took the place of the host's stand-in for a GPU,** so `bench/gpu`'s rehearsal would have hung on its first put. It has a number of its own now.
 
+## Which form is the default
+
+These ran on four cores of a crowded machine, with the forms in turns. No run had a wrong byte.
+
+`chat --hosts 4 --link-share 0.3` on the synthetic trace, with its kills, and seeds 81 to 83. About 30% of the hit bytes had a replica on the reader's host. No request failed or was late.
+
+| | Plain | Coded |
+| --- | --- | --- |
+| `byte_hit_rate` | 0.190, 0.186, 0.186 | **0.236, 0.229, 0.231** |
+| `p99_ms`, of hits that are larger if coded | 25.4, 35.0, 26.1 | 23.1, 34.8, 28.8 |
+| `put_p50_ms` | 10.6, 11.1, 11.3 | 7.0, 8.6, 9.1 |
+| `wire_ratio` | 1.02 to 1.03 | 0.77 to 0.78 |
+
+`bench/engines/coded_state.py`, with 84 MB of SmolLM2-360M's state. Each figure is a median of 15 in ms, from two runs, of which the second was on busier cores.
+
+| | Plain | Coded |
+| --- | --- | --- |
+| A load from the host's own node | 8.6, 12.3 | **11.3, 21.6** |
+| Its processor time | 12.6, 13.2 | 20.2, 24.6 |
+| A load over loopback TCP | 16.9, 34.6 | 15.7, 36.3 |
+| A save over loopback TCP | 29.0, 51.4 | 34.8, 57.2 |
+
+`make bench-engines BENCH_FLAGS=--bf16` has real vLLM servers with SmolLM2-135M. Each figure is coded over plain, as a median of turns, and commas separate runs.
+
+| | On the node's host | Over TCP |
+| --- | --- | --- |
+| A hit's first token, which takes about 200 ms | 0.98, 1.26 | 1.03, 1.01 |
+| A miss's first token | 0.99, 0.91 | 1.04, 1.01 |
+| Requests a second | 0.98, 0.81 | 1.10, 0.75 |
+
+The second run was noisy: hits in vLLM's own cache, which use no pool, took from 172 to 340 ms. Decoding that prefix takes about 5 ms more of processor time, so it can hardly explain those 50 ms.
+In the first run one of the coded engine's 34 answers differed from that of the engine with no pool. In bf16 the way in which requests are batched can change an answer, and that run did not record whether this one was in a batch.
+So ten prompts were then answered from a coded load and from the engine's own cache, and their log-probabilities were equal to the last bit. The benchmark now counts batches apart.
+
+**Coding is the default.** The pool holds a third more, which gave a quarter more hits, and a hit saves far more than a local load loses. It is the worse form only where nearly all hits are local and memory is ample.
+
 ## The GPU
 
-An H200 was asked for, and none was free.
+An H200 was asked for twice, 50 minutes apart, with the tests and the benchmark packed for it. None could be started.
 
 So nothing here has run on one, and state on a GPU is not coded. One core encodes 7 GB/s, and a bus carries 50, so that wants a kernel. The format suits one: groups lie at fixed places, and only escapes are sequential.
 
