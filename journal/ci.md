@@ -210,6 +210,6 @@ Run again, that stage took 10:57, so **a run that passes takes about 32 minutes,
 
 With the crash-loop story the run had grown to 42:24. `stories-tsan` took 176 core-minutes and `seeds-tsan` 15, and both ended the first round.
 Their only thread was the one that unmaps a slab. The simulator now links a function that unmaps in place, and its `pthread_create` aborts (`tests/sim/one_thread.cc`). None of 5,959 stories then started a thread.
-So the simulator is no longer built with TSan. The unmapping thread still runs under TSan in the cluster tests, which share memory. The release build's stories moved to the first round, since they have no deadlines.
+So the simulator is no longer run under TSan. The unmapping thread still runs under TSan in the cluster tests, which share memory. The release build's stories moved to the first round, since they have no deadlines.
 
 Precompiling only the libraries' headers took a story from 15.7 s to 12.9, and `puts.cc` from 7.1 to 5.7. A story at `-O0` takes 12.6, so most of its time is in parsing our own headers. Neither is in the build.

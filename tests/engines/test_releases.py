@@ -66,7 +66,7 @@ def test_an_untested_release_serves_without_the_pool(
         assert server.submit(prompt).tokens == first != []
         server.empty_own_cache()
         assert list(pool.keys()) == []
-        assert (server.identity(), server.metric("rangewell_in_use")) == ("none", 0)
+        assert 'identity="none"' in server.metrics() and server.metric("rangewell_in_use") == 0
         assert ".check MODEL` with this engine's options, and if that passes, set RANGEWELL_" in server.log
 
 

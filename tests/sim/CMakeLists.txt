@@ -1,13 +1,13 @@
-if(CMAKE_CXX_FLAGS MATCHES -fsanitize=thread) # See one_thread.cc.
-  return()
-endif()
-
 find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS world/*.cc check/*.cc random/*.cc)
 add_library(sim STATIC ${sources} operator.cc pool.cc simulation.cc stored_views.cc)
 target_include_directories(sim PUBLIC .)
 target_link_libraries(sim PUBLIC rangewell_node rangewell_meta rangewell_client)
+
+if(CMAKE_CXX_FLAGS MATCHES -fsanitize=thread) # See one_thread.cc.
+  return()
+endif()
 
 add_executable(rangewell-sim main.cc one_thread.cc)
 target_link_libraries(rangewell-sim sim CLI11::CLI11)

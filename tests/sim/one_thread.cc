@@ -1,4 +1,4 @@
-// The simulator has one thread, so it is not built with TSan. These two take the place of the real functions,
+// The simulator has one thread, so it is not run under TSan. These two take the place of the real functions,
 // and keep that true.
 #include <cstdio>
 #include <cstdlib>

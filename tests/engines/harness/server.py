@@ -137,4 +137,4 @@ class Server:
         return sum(map(float, re.findall(rf"^\w+[:_]{name}(?:{{.*}})? (\S+)", self.metrics(), re.M)))
 
     def identity(self) -> str:
-        return re.findall(r'rangewell_in_use{.*identity="(\w+)"', self.metrics())[0]
+        return re.findall(r'rangewell_in_use{.*identity="(\w{32})"', self.metrics())[0]

@@ -140,6 +140,7 @@ def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_s
 
 def test_an_untested_release_gets_the_connector_once_it_is_opted_in(llama, monkeypatch):
     monkeypatch.setattr(vllm, "__version__", "0.99.1")
+    assert EngineArgs(str(llama), skip_tokenizer_init=True).create_engine_config().kv_transfer_config is None
     assert type(start(config_of(llama))).__name__ == "IdleConnector"
     monkeypatch.setenv("RANGEWELL_UNTESTED_ENGINE", "0.99")
     assert type(start(config_of(llama))).__name__ == "RangewellConnector"
