@@ -1483,6 +1483,12 @@ BUGS = [
         "             : store_.leases().Set(kNever, {true});",
     ),
     Bug(
+        "an inventory ends before its node has obeyed the drops that it caused",
+        "src/meta/shard_set.cc",
+        "if (!ordered) return end(nullptr);",
+        "if (!ordered || true) return end(nullptr);",
+    ),
+    Bug(
         "disks: a node that stops tells the pool not to expect them",
         "src/node/node.cc",
         "store_.stats().disk_replicas > 0 || has_held",

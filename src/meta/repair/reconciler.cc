@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kRetryRepairAfter = 500ms;
 constexpr size_t kLostEntriesKept = 4096;  // Or half of all, if that is more.
-constexpr Duration kAwaitInventories = 50ms;
+constexpr Duration kBetweenPasses = 50ms;
 constexpr int kReviewsPerTurn = 64;
 // A takeover leads to orders for every object, which must not be queued faster than the nodes take them.
 constexpr Duration kRetryCongestedAfter = 100ms;
@@ -70,12 +70,13 @@ void Reconciler::ReviewUnsettled() {
   PassSoon();
 }
 
-// After a takeover it waits a moment for the nodes' inventories, which would otherwise each begin a pass. But
-// only a pass notes the evictions that they show, and until then a node that fails takes that news along.
+// When many nodes list or die, each would begin a pass over all the entries that the others have unsettled.
+// So a pass waits a moment after the takeover or the last pass, but no longer: only a pass notes the
+// evictions that inventories show, and until then a node that fails takes that news along.
 void Reconciler::PassSoon() {
   if (pass_ != Pass::kNone) return;
   pass_ = Pass::kDue;
-  pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kAwaitInventories),
+  pass_timer_->Set(std::max({services_.loop.Now(), catalog_.taken_over() + kBetweenPasses, next_pass_}),
                    InTurn(&Reconciler::ContinuePass));
 }
 
@@ -95,8 +96,10 @@ void Reconciler::ContinuePass() {
     pass_ = Pass::kDue;
     if (lost_ > std::max(kLostEntriesKept, catalog_.size() / 2))
       services_.loop.Post(lifetime_.Guard([this] { catalog_.ForgetAbsentNodes([this] { ReviewAll(); }); }));
+    next_pass_ = services_.loop.Now() + kBetweenPasses;
+    break;
   }
-  pass_timer_->Set(services_.loop.Now(), InTurn(&Reconciler::ContinuePass));
+  pass_timer_->Set(std::max(services_.loop.Now(), next_pass_), InTurn(&Reconciler::ContinuePass));
 }
 
 // False at its end.

@@ -87,6 +87,7 @@ class Reconciler {
   Catalog::ListPosition position_;
   std::optional<std::string> passed_;  // The last key that it has looked at.
   size_t lost_ = 0;                    // The entries that it has found which only absent nodes may hold.
+  Time next_pass_ = kLongAgo;          // At the earliest.
   std::unique_ptr<io::Timer> pass_timer_;
   std::deque<Version> evicted_young_;  // The latest.
   Lifetime lifetime_;

@@ -40,6 +40,19 @@ class Clearing : public Story {
 
 INSTANTIATE_TEST_SUITE_P(, Clearing, testing::Range(1, 9), testing::PrintToStringParamName());
 
+TEST_P(Clearing, WaitsUntilANodeHasDroppedWhatItsInventoryShowed) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  Read("k", 1);
+  Program& holder = *Holders("k")[0];
+  const Version version = Latest("k").version;
+  RestartMetas();
+  for (const Program& meta : sim->metas()) Slow(meta.id(), holder.id(), 600ms);
+  Clear();
+  EXPECT_FALSE(holder.Holds(version));
+  EXPECT_FALSE(Read("k", 1).ok());
+}
+
 TEST_P(Clearing, TakesOnlyItsOwnNamespace) {
   Begin({.shards = 2, .tokens = true});
   const std::string name = GetParam() % 2 == 0 ? "sim2" : "si";

@@ -109,5 +109,21 @@ TEST_P(CostOfTakeovers, ANodeAndAnHeirExchangeAFewMessagesHoweverManyShardsMove)
   EXPECT_LT(bytes() - bytes_before, 110 * kNodes * kShards / 2 + 120 * kObjects);
 }
 
+TEST_P(CostOfTakeovers, AnHeirLooksAtEachEntryAFewTimesHoweverManyNodesReport) {
+  constexpr int kNodes = 120, kObjects = 400;
+  Begin({.nodes = kNodes, .shards = 1, .node_memory = 1 << 20});
+  for (int i = 0; i < kObjects; ++i) sim->Put(0, std::to_string(i), 100, 30s), sim->RunFor(1ms);
+  sim->AwaitCalls();
+  sim->RunFor(3s);
+  Program& heir = Standby("0");
+  sim->Kill(Owner("0"));
+  // So that the inventories come one by one.
+  for (int i = 0; i < kNodes; ++i) Slow(sim->nodes()[i].id(), heir.id(), i * 2ms);
+  const uint64_t before = heir.meta->stats().reviews;
+  sim->RunFor(5s);
+  EXPECT_EQ(heir.meta->Describe().shards_served(), 1);
+  EXPECT_LT(heir.meta->stats().reviews - before, 10 * kObjects);
+}
+
 }  // namespace
 }  // namespace rangewell::sim
