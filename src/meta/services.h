@@ -10,7 +10,6 @@
 #include "meta/log/log_reader.h"
 #include "meta/log/log_writer.h"
 #include "meta/ownership/membership.h"
-#include "meta/placement/convoy.h"
 #include "meta/repair/repair_queue.h"
 #include "meta/reuse/reuse.h"
 #include "meta/roster.h"
@@ -45,7 +44,6 @@ struct Services {
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   BegunPuts begun_puts{};
-  Convoy convoy{};
   ScanTurns tombstone_scans{};
   RepairQueue repairs{loop};
   // All the work that can pile up shares this, so that a lookup waits for one slice of each kind.

@@ -676,8 +676,8 @@ BUGS = [
     Bug(
         "a spare of a put that named its number of replicas",
         "src/meta/index/puts.cc",
-        "!commit.exact_replicas()",
-        "true",
+        "!commit.exact_replicas()}",
+        "true}",
     ),
     Bug(
         "shared memory: pages are let go without waiting for the reader's acknowledgement",

@@ -19,6 +19,11 @@ constexpr size_t kAbortsRemembered = 256;
 // any later owner can tell.
 constexpr uint64_t kPreparedExpiryStep = 64;
 
+// One suggestion stands for so much of a node's memory, which is far less than placement lets nodes differ
+// by.
+constexpr uint64_t kSuggestedOneIn = 256;
+constexpr uint64_t kMostSuggestedBytes = 4 * kMiB;
+
 bool IsOnlyPrepared(uint64_t expires_ms) { return expires_ms != 0 && expires_ms % kPreparedExpiryStep == 0; }
 
 }  // namespace
@@ -188,7 +193,10 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   services_.begun_puts.Remove(commit.key());
   if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
-  // The writer then asks for nodes, and hears why.
+  // What a Place would have seen to. The writer then asks for nodes.
+  if (commit.unplaced() && !commit.exact_replicas() &&
+      std::cmp_not_equal(commit.holders_size(), services_.default_replicas))
+    return respond(wire::ResponseMessage(wire::RETRY, "the pool's number of replicas has changed"));
   if (commit.unplaced() && QuotaRefusal(commit.key(), manifest->size(), commit.holders_size()))
     return respond(wire::ResponseMessage(wire::RETRY, "the object may exceed its namespace's quota"));
 
@@ -376,17 +384,23 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
   entry->seen_together = true;
   services_.reuse.NotePut(put->key, entry->size, entry->origin.expires_ms);
   wire::Message stored = wire::ResponseMessage(wire::OK);
-  if (entry->size <= kMostUnplacedBytes) {
-    services_.convoy.Suggest(
-        services_.loop, services_.roster, services_.membership.map().members_size(),
-        {.size = entry->size,
-         .count = put->holders.size(),
-         .beside = {},
-         .writer_host = put->writer_host,
-         .allowed = [this](const NodeInfo& node) { return catalog_.TakesPuts(node.id); }},
-        *stored.mutable_response());
-  }
+  if (entry->size <= kMostUnplacedBytes) Suggest(*entry, put->writer_host, *stored.mutable_response());
   put->respond(std::move(stored));
+}
+
+// The writer may never come back, so its puts count against these nodes only when they are committed.
+void Puts::Suggest(const Entry& stored, const std::string& writer_host, wire::Response& answer) {
+  const size_t replicas = stored.origin.may_shed ? services_.default_replicas : stored.origin.replicas;
+  const auto chosen = ChooseNodes(
+      services_.loop, services_.roster, services_.membership.map().members_size(),
+      {.count = replicas, .beside = {}, .writer_host = writer_host, .allowed = [this](const NodeInfo& node) {
+         return catalog_.TakesPuts(node.id);
+       }});
+  if (chosen.size() < replicas) return;
+  uint64_t bytes = kMostSuggestedBytes;
+  for (const NodeInfo* node : chosen) bytes = std::min(bytes, node->heartbeat.memory() / kSuggestedOneIn);
+  answer.set_reusable_bytes(bytes);
+  NameNodes(chosen, answer);
 }
 
 }  // namespace rangewell::meta

@@ -92,6 +92,8 @@ class Puts {
   void ConfirmAll(const PutPtr& put);
   bool NoteCommit(Entry* entry, NodeId node, const wire::Response* response);
   void GoLive(const PutPtr& put, bool committed);
+  // Names nodes for the writer's next puts, which then need not ask. See journal/cheap-puts.md.
+  void Suggest(const Entry& stored, const std::string& writer_host, wire::Response& answer);
   void Abort(const Put& put);
 
   // See puts_in_doubt.cc.

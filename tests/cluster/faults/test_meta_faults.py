@@ -292,6 +292,27 @@ def test_the_number_of_replicas_changes_only_when_the_meta_servers_agree(start_p
     assert counts("meant") == {1}
 
 
+def test_a_writer_that_never_pauses_gets_the_new_number_of_replicas(start_pool):
+    """Its puts ask for no nodes, unless their shard is handed over. So each writer keeps to one key."""
+    cluster = start_pool(nodes=3, metas=3, replicas=1)
+    restart_with(cluster, "meta:0", "--replicas=2")
+    restart_with(cluster, "meta:1", "--replicas=2")
+    with contextlib.ExitStack() as stack:
+        writers = {f"k{index}": stack.enter_context(cluster.connect()) for index in range(8)}
+
+        def counts() -> set[int]:
+            found = set()
+            for key, pool in writers.items():
+                assert pool.put(key, b"x", timeout=PATIENCE)
+                found.add(len(pool.stat(key, timeout=PATIENCE).holders))
+                assert pool.remove(key, timeout=PATIENCE)
+            return found
+
+        assert counts() == {1}
+        cluster.send(signal.SIGTERM, "meta:2")
+        eventually(lambda: counts() == {2})
+
+
 def test_one_meta_server_does_not_change_a_setting_that_the_others_leave_to_the_pool(start_pool):
     cluster = start_pool(nodes=3, replicas=3)
     restart_with(cluster, "meta:0")

@@ -31,6 +31,7 @@ PutOperation::~PutOperation() {
 void PutOperation::Begin() {
   replicas_.clear();
   uploads_begun_.clear();
+  unplaced_ = false;
   version_ = NewVersion(key_, {loop().Random(), loop().Random()});
   Place();
 }
@@ -61,7 +62,7 @@ void PutOperation::Place() {
         NoteOwnersAnswer(response, heard);
         if (response.answer() == wire::OK) {
           replica_count_ = kept + response.nodes_size();
-          unplaced_ = response.reusable_bytes() > 0;
+          unplaced_ |= response.reusable_bytes() > 0;
           return Replace(replaced, response);
         }
         if (!avoided_slow || response.answer() == wire::EXISTS) return Placed(response);

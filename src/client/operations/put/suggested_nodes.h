@@ -1,7 +1,7 @@
 // Passes changes on to their owners, but answers a Place itself if that owner has lately suggested nodes.
 //
 // That spares a put a round trip, and lets neighbouring puts share their messages. It has no bearing on
-// safety, since the owner checks the key and the nodes at the commit. See meta/placement/convoy.h.
+// safety, since the owner checks the key and the nodes at the commit. See Puts::Suggest.
 #pragma once
 
 #include <map>

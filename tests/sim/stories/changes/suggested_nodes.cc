@@ -1,8 +1,6 @@
 // A put may go to the nodes that its owner suggested after the last one, without asking about its key.
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "stories/messages.h"
 #include "stories/story.h"
 
@@ -28,17 +26,6 @@ class SuggestedNodes : public Story {
     uint64_t count = 0;
     for (Program& node : sim->nodes()) count += node.running() ? node.node->stats().unpublished : 0;
     return count;
-  }
-
-  // Each of the clients makes one put in every millisecond.
-  std::vector<const Call*> Stream(int clients, int rounds) {
-    std::vector<const Call*> puts;
-    for (int round = 0; round < rounds; ++round, sim->RunFor(1ms)) {
-      for (int client = 0; client < clients; ++client)
-        puts.push_back(&sim->Put(client, fmt::format("k{}", ++keys_), 4000, 30s));
-    }
-    for (const Call* put : puts) EXPECT_TRUE(sim->Await(*put).yes) << put->ToString();
-    return puts;
   }
 
   int keys_ = 0;
@@ -122,20 +109,6 @@ TEST_P(SuggestedNodes, LetNoPutPastAQuotaThatItExceeds) {
   Until([&] { return outcome.has_value(); });
   EXPECT_EQ(outcome, Code::kInvalid);
   EXPECT_EQ(Messages("commit"), commits + 1);
-}
-
-TEST_P(SuggestedNodes, AreTheSameForAllTheWritersOfABusyOwnerAndYetFillNodesEvenly) {
-  Begin({.nodes = 8, .metas = 1, .clients = 4, .clients_per_host = 4, .node_memory = 16 << 20});
-  const auto puts = Stream(/*clients=*/4, /*rounds=*/200);
-  size_t like_the_last = 0;
-  for (size_t i = 1; i < puts.size(); ++i)
-    like_the_last += std::ranges::is_permutation(Holders(puts[i]->key), Holders(puts[i - 1]->key)) ? 1 : 0;
-  EXPECT_GT(like_the_last, puts.size() / 2);
-  // The writers' own node is allowed more. The rest differ by under 4% of their memory.
-  const auto held = [](const Program& node) { return node.node->stats().replicas; };
-  const auto [least, most] =
-      std::ranges::minmax(sim->nodes() | std::views::drop(1) | std::views::transform(held));
-  EXPECT_LT(most - least, 160U);
 }
 
 TEST_P(SuggestedNodes, AnswerTheOrdersOfManyPutsTogether) {
