@@ -25,7 +25,7 @@ Receipts name a key's first folder as they name its namespace. A prefix's tombst
 
 - A prefix that is a whole folder has a receipt of its own, so the receipts' budget pays for its tombstone. There is no limit on those.
 - Any other is a *guest*. Guests may take a quarter of the log, and the next is refused. The first design counted all of them, whether or not a receipt needed them. But the log is trimmed only when it is full, so an untroubled pool would have refused its 15,001st for ever.
-- Receipts of an earlier release have no folders, so such a cell stands for every folder.
+- Receipts of an earlier release have no folders, so such a cell stands for every folder, and meanwhile every prefix counts as a guest.
 
 The worst case is one receipt more for each object, if every key has a folder of its own.
 
@@ -33,6 +33,8 @@ The worst case is one receipt more for each object, if every key has a folder of
 
 `tests/model/receipts.cpp` has prefixes in a quarter of its 100,000 seeds, and finds an ended version back without the new rule. The model came after the code this time. A story has an earlier release's receipts, which the model lacks.
 Taking the prefixes' share of steps from the removes at first hid the need for another rule, `EndWhenLanded`, so they come from the unrelated changes instead.
+
+A reviewer found that one tenant's 300 clears took all of a shard's 64 jobs, and made another's time out. A namespace now has four.
 
 ## Open
 

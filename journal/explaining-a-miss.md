@@ -20,6 +20,7 @@ Two tables take turns, so the bound needs no list of ages. A hit does not look a
 - **`StableHash` has 32 bits of the key,** and a shard's keys share 8 of them. By that count, one unknown key in 4,000 would have got another's reason. The table uses a hash of 64 bits that is salted for each process.
 - **A shard may leave and come back,** and a key may be put and expire meanwhile. So the table belongs to the tenure. We did not mirror it: a takeover turns reasons into *unknown*, which is true.
 - **A replica that an inventory lacks** may have gone for an earlier owner's remove. That is *unknown* unless the replica set has emptied by evictions, or a member is down.
+- **A holder whose stream has just broken** is down, and has not failed. A seed caught an evicted key called *node lost* for that.
 - **"Never stored" cannot be told from "forgotten",** so there is one word for both.
 
 The simulator holds every miss of every seed against what befell the key's last acknowledged version, or a later one (`tests/sim/check/fate_watch.cc`).

@@ -23,6 +23,13 @@ A story found another: with a drive, the last step evicted what was still waitin
 A test with puts found a third. A node that has just given a slab back is full, while the owners still see its former size and take it for the emptiest. So they sent it puts, for which it evicted last copies, though the resize itself dropped nothing.
 It now refuses such puts until the owners must have heard, and the moves leave an eighth free. Refusing them as they begin was not enough, since with a secret the free pages may be other namespaces'.
 
+Longer runs of seeds found two more, each once in about 2,000:
+
+- The leaver's place in the replica set passed to the new holder only after it had gone. If that holder had just begun to drain, it was not admitted, and the object stayed a replica short. The place now passes first, and a leaver that is vacating cannot get it back.
+- A move's copy became a spare, and was shed for the next move's copy before its own leaver had vacated. In a nearly full pool, two moves could have done that to each other for ever. An object that is being moved now gets no new spare.
+
+A reviewer found that moves barred the leaver's own domain, which was only a lazy way to bar the leaver. With all nodes on one host, a resize dropped 34 objects beside a node that had room.
+
 ## Giving memory back
 
 Slabs could already be short, and be emptied into each other for another namespace. So a resize sets the length of an empty slab, to 0 if need be, and needs no new state. The size is exact to a block.
@@ -31,5 +38,4 @@ Growth needs address space that was reserved at the start, since pages are numbe
 ## Open
 
 - A step copies up to one slab on an I/O thread while puts wait, as passing a slab to another namespace does. In one run, with three nodes of 1 GiB and the clients on three cores of a very busy machine, a shrink to 200 MiB moved 424 replicas of 1 MiB in 1.5 s. Reads' p99 was 13 ms meanwhile, and 0.7 ms before. None failed. No quiet machine has timed it.
-- A replica never moves within its own failure domain.
 - The size does not outlast a restart.

@@ -202,7 +202,7 @@ class Run {
         draft_.for_folders.erase(key);
       }
     }
-    if (all.size() > kBudget + kKeys + 1 + kPrefixes) broken_ = "the log has outgrown its bound";
+    if (all.size() > kBudget + kKeys + 1 + (prefixes_ ? kPrefixes : 0)) broken_ = "the log has outgrown its bound";
   }
 
   void Issue(int id) {

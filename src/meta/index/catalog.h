@@ -47,6 +47,8 @@ class Catalog {
   Entry& Begin(const std::string& key, const Version& version);
   void Erase(Entry& entry);
   const Fates& fates() const { return fates_; }
+  // One call at a time changes a key's pin, so that none undoes another's work. See ObjectCalls.
+  std::set<std::string>& being_pinned() { return being_pinned_; }
 
   // An entry is on the list of each node that has a copy which is not gone, from when this owner first uses
   // it. It is also on this list from when it loses a copy, until a review finds nothing amiss.
@@ -143,6 +145,7 @@ class Catalog {
   mutable Findings survey_;
   Shortlists lists_;
   Fates fates_{*this};
+  std::set<std::string> being_pinned_;
   bool lists_are_whole_ = false;
   Lifetime lifetime_;
 };

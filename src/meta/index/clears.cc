@@ -8,7 +8,8 @@ namespace rangewell::meta {
 namespace {
 
 constexpr size_t kMaxJobs = 64;
-constexpr size_t kMaxWaiting = 64;  // For each job.
+constexpr int kMaxJobsOfANamespace = 4;  // So that one tenant's many prefixes keep no other's waiting.
+constexpr size_t kMaxWaiting = 64;       // For each job.
 // Lookups wait for a step, and for the nodes' answers to its orders.
 constexpr size_t kEntriesPerStep = 256;
 constexpr size_t kMaxRetiring = 16;
@@ -46,7 +47,11 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
     StepSoon(job);
   }
   const bool begins = running == jobs_.end();
-  if (begins ? jobs_.size() == kMaxJobs
+  const auto of_this_namespace = [&](const auto& job) {
+    return NamespaceOf(job.first) == NamespaceOf(call.prefix());
+  };
+  if (begins ? jobs_.size() == kMaxJobs ||
+                   std::ranges::count_if(jobs_, of_this_namespace) == kMaxJobsOfANamespace
              : running->second.before < before || running->second.waiting.size() == kMaxWaiting)
     return respond(wire::ResponseMessage(wire::RETRY, "other clears are under way"));
   if (auto refusal = catalog_.Refusal({.leased = !begins, .passed_by = begins}))

@@ -40,9 +40,13 @@ wire::Fate Fates::Judge(const Entry& entry) const {
   // A replica that is only missing from an inventory may also have gone for an earlier owner's remove.
   const auto failed = [&](Incarnation member) {
     const NodeInfo* node = catalog_.services().roster.FindIncarnation(member);
-    if (node == nullptr || !node->up()) return true;
+    if (node == nullptr) return true;
     const Copy* copy = entry.CopyOn(node->id);
-    return copy != nullptr && copy->failed && copy->reported_gone;
+    if (copy != nullptr && copy->reported_gone) return copy->failed;
+    if (copy != nullptr && copy->state == Copy::kAway) return true;
+    // A stream that has only just broken is no failure.
+    return !node->up() &&
+           (node->succeeded() || catalog_.tenure().places().PlaceOf(node->id) != Places::kMember);
   };
   return std::ranges::any_of(entry.replica_set, failed) ? wire::NODE_LOST : wire::FATE_UNKNOWN;
 }

@@ -73,7 +73,7 @@ void ObjectCalls::Handle(const wire::ObjectCall& call, Entry& entry, const Respo
     round->holders.push_back({copy.node, node.address(), /*asked=*/node.up()});
     round->awaited += node.up() ? 1 : 0;
   }
-  if (round->awaited > 0 && pins && !being_pinned_.insert(entry.key).second)
+  if (round->awaited > 0 && pins && !catalog_.being_pinned().insert(entry.key).second)
     return respond(wire::ResponseMessage(wire::RETRY, "another client is pinning it"));
   if (round->awaited == 0) {
     return respond(call.kind() == wire::ObjectCall::EXPLAIN
@@ -101,7 +101,7 @@ void ObjectCalls::Handle(const wire::ObjectCall& call, Entry& entry, const Respo
 void ObjectCalls::End(Round& round) {
   const Respond respond = std::exchange(round.respond, nullptr);
   if (!respond) return;
-  if (round.kind == wire::ObjectCall::PIN) being_pinned_.erase(round.key);
+  if (round.kind == wire::ObjectCall::PIN) catalog_.being_pinned().erase(round.key);
   const Entry* entry = catalog_.Find(round.key, round.serial);
   const auto lacks = [](const Round::Holder& holder) { return holder.Said(wire::MISS); };
   if (entry == nullptr || entry->phase != Entry::kLive || std::ranges::all_of(round.holders, lacks))
@@ -164,7 +164,9 @@ wire::Message ObjectCalls::Conclude(const Round& round, const Entry& entry) {
 }
 
 void HandPinOver(Catalog& catalog, const Entry& entry, NodeId leaver, const wire::Response* response) {
-  if (response == nullptr || response->answer() != wire::QUEUED || response->pinned_ms() == 0) return;
+  if (response == nullptr || response->answer() != wire::QUEUED || response->pinned_ms() == 0 ||
+      catalog.being_pinned().contains(entry.key))
+    return;
   for (const NodeInfo* holder : catalog.Holders(entry)) {
     if (holder->id != leaver && holder->up())
       catalog.Order(holder->id, PinOrder(entry, response->pinned_ms() + kHandOverMarginMs), {});

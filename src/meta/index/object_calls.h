@@ -2,8 +2,6 @@
 // nothing. A pin is its holders' own state, so no takeover can lose one. See journal/pins.md.
 #pragma once
 
-#include <set>
-
 #include "meta/index/catalog.h"
 
 namespace rangewell::meta {
@@ -27,7 +25,6 @@ class ObjectCalls {
 
   Catalog& catalog_;
   Services& services_;
-  std::set<std::string> being_pinned_;  // So that taking one call's pin back ends no other's.
   Lifetime lifetime_;
 };
 

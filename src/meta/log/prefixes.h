@@ -36,6 +36,7 @@ class Prefixes {
   void Note(const KeyHash& hash, const Prefix& prefix);
   void Erase(const KeyHash& hash);
   std::optional<Prefix> Find(const KeyHash& hash) const;
+  size_t size() const { return by_hash_.size(); }
 
   // Whether `ends` is true of the hash of some prefix that the key may have.
   bool Any(uint64_t name_space, std::string_view key, absl::FunctionRef<bool(KeyHash)> ends) const;

@@ -90,8 +90,10 @@ bool Receipts::KeepTombstone(HashOfKey key) const {
 HashOfKey Receipts::HashOfFolder(std::string_view key) { return HashOf(NameOfClear(FolderOf(key))); }
 
 bool Receipts::MayHaveFolder(HashOfKey folder) const {
-  return unsure_ || KeepTombstone(folder) || KeepTombstone(kAnyFolder);
+  return unsure_ || KeepTombstone(folder) || LackFolders();
 }
+
+bool Receipts::LackFolders() const { return KeepTombstone(kAnyFolder); }
 
 bool Receipts::Has(std::string_view key, const Version& version, std::string_view digest) const {
   const Receipt wanted{HashOf(key), HashOf(key, version, digest)};

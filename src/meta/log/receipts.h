@@ -44,6 +44,7 @@ class Receipts {
   bool KeepTombstone(HashOfKey key) const;
   static HashOfKey HashOfFolder(std::string_view key);
   bool MayHaveFolder(HashOfKey folder) const;  // Whether one may be for a key in it.
+  bool LackFolders() const;                    // Some are of an earlier release, and so may be for any.
   bool Has(std::string_view key, const Version& version, std::string_view digest) const;
 
   // The version is alive, and no change of its key is under way. The receipt is in force at once.

@@ -125,6 +125,8 @@ bool Tombstones::full() const {
 }
 
 bool Tombstones::FullFor(std::string_view prefix) const {
+  if (receipts_.LackFolders())
+    return prefix != NamespacePrefixOf(prefix) && prefixes_.size() >= MostReceipts() / 2;
   const auto kept = [&](uint64_t folder) { return receipts_.MayHaveFolder(folder); };
   return prefix != FolderOf(prefix) && kept(Receipts::HashOfFolder(prefix)) &&
          prefixes_.CountGuests(kept) >= MostReceipts() / 2;

@@ -40,7 +40,9 @@ void ReplicaSets::Update(Entry& entry) {
   }
   members.erase(std::ranges::remove_if(members, evicted).begin(), members.end());
   for (const Copy& copy : entry.copies) {
-    if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
+    const bool moves_away = copy.vacating && roster_[copy.node].stays();
+    if (copy.state == Copy::kHeld && catalog_.attached(copy.node) && !moves_away)
+      Admit(entry, roster_[copy.node]);
   }
 
   if (std::exchange(entry.holders_out_of_date, false) || members != before) TellHolders(entry, before);
@@ -60,6 +62,20 @@ void ReplicaSets::Complete(Entry& entry, const ReplicaSet& confirmed) {
   entry.evictions = 0;  // The put has made them good.
   if (entry.phase == Entry::kLive && !std::ranges::is_permutation(confirmed, entry.replica_set))
     TellHolders(entry, std::exchange(entry.replica_set, confirmed));
+}
+
+void ReplicaSets::PassPlaceOn(Entry& entry, const NodeInfo& leaver, const std::vector<NodeInfo*>& staying) {
+  const ReplicaSet before = entry.replica_set;
+  const auto place = std::ranges::find(entry.replica_set, leaver.incarnation());
+  const auto heir = std::ranges::find_if(staying, [&](const NodeInfo* node) {
+    return std::ranges::none_of(staying, [&](const NodeInfo* member) {
+      return member->heartbeat.domain() == node->heartbeat.domain() &&
+             std::ranges::count(before, member->incarnation()) > 0;
+    });
+  });
+  if (place == entry.replica_set.end() || heir == staying.end()) return;
+  *place = (*heir)->incarnation();
+  TellHolders(entry, before);
 }
 
 // A holder that is down is told when its next inventory shows the old set.

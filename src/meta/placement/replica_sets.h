@@ -34,6 +34,8 @@ class ReplicaSets {
 
   // Brings a live entry's set into line with its copies, and tells the holders if theirs is out of date.
   void Update(Entry& entry);
+  // Gives a member's place to one of these holders whose domain has none, if there is such a holder.
+  void PassPlaceOn(Entry& entry, const NodeInfo& leaver, const std::vector<NodeInfo*>& staying);
 
   // For a put that has had to make replicas good. Its holders become the set once those very runs have
   // confirmed them: an entry still names a node that has restarted, until its inventory has ended.

@@ -4,6 +4,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kRetryAfter = 500ms;
+constexpr Duration kPostponeFor = 2s;  // The caller of a move asks again well within that.
 
 // What a node keeps stays for a whole turnover, and a spare only briefly, so nodes that kept more than their
 // share would evict sooner. These are shares of a node's memory, as in placement.cc.
@@ -44,6 +45,12 @@ wire::Order Spares::MakeSpare(const Entry& entry, Copy& copy, const Copy& keeper
   return order;
 }
 
+void Spares::Postpone(const Entry& entry) {
+  const Time now = services_.loop.Now();
+  std::erase_if(postponed_, [&](const auto& each) { return now >= each.second; });
+  postponed_[entry.serial] = now + kPostponeFor;
+}
+
 Time Spares::Review(Entry& entry) {
   for (Copy& copy : entry.copies) {
     if (copy.state != Copy::kHeld || copy.role != Copy::kSpare || !catalog_.attached(copy.node)) continue;
@@ -55,6 +62,9 @@ Time Spares::Review(Entry& entry) {
   }
   if (!MayMakeSpares(entry) || std::ranges::count(entry.copies, Copy::kAskedToKeep, &Copy::role) > 0)
     return kNever;
+  if (const auto found = postponed_.find(entry.serial);
+      found != postponed_.end() && services_.loop.Now() < found->second)
+    return found->second;
   if (!services_.membership.confirmed()) return services_.loop.Now() + kRetryAfter;
   // A node that has lost power looks attached for a few seconds more, so the keeper is asked first.
   OrderToKeep(entry, ChooseKeeper(entry, ""), /*then_spare_the_rest=*/true);

@@ -25,6 +25,9 @@ class Spares {
 
   // For a live entry whose copies or nodes may have changed. Returns when it should next be looked at.
   Time Review(Entry& entry);
+  // It makes no new spare for a while. A move's copy would be shed for the next move's, before it had
+  // counted.
+  void Postpone(const Entry& entry);
 
  private:
   bool MayMakeSpares(const Entry& entry) const;
@@ -35,6 +38,7 @@ class Spares {
   Catalog& catalog_;
   Services& services_;
   std::function<void(Entry&)> review_;
+  std::map<uint64_t, Time> postponed_;  // By serial.
 };
 
 }  // namespace rangewell::meta

@@ -35,8 +35,10 @@ void Moves::Handle(const wire::ObjectCall& call, Entry& entry, const Respond& re
   const size_t needed = sheds ? 1 : std::max<size_t>(entry.wanted(), 1);
   const std::vector<NodeInfo*> staying = Staying(entry, leaver->id);
   if (CountDomains(staying) < needed)
-    return respond(sheds ? wire::ResponseMessage(wire::BUSY) : CopyAway(entry, *leaver, staying));
+    return respond(sheds ? wire::ResponseMessage(wire::BUSY) : CopyAway(entry, staying));
 
+  // Otherwise its going would pass for an eviction, if the new holder failed or drained just then.
+  reconciler_.replica_sets().PassPlaceOn(entry, *leaver, staying);
   // From here on it is nobody's keeper. One that stays must first cease to be a spare, which voids any leave
   // to shed that it has been given.
   copy->vacating = true;
@@ -49,12 +51,12 @@ void Moves::Handle(const wire::ObjectCall& call, Entry& entry, const Respond& re
                  });
 }
 
-wire::Message Moves::CopyAway(Entry& entry, NodeInfo& leaver, std::vector<NodeInfo*> staying) {
+wire::Message Moves::CopyAway(Entry& entry, const std::vector<NodeInfo*>& staying) {
+  reconciler_.spares().Postpone(entry);
   const auto being_made = [&](const Copy& copy) {
     return copy.state == Copy::kOrdered && services_.roster[copy.node].up();
   };
   if (std::ranges::any_of(entry.copies, being_made)) return Later("it is being copied");
-  staying.push_back(&leaver);
   if (!HasRoomFor(catalog_, entry, staying)) {
     const bool all_known =
         catalog_.tenure().attachments().AllAre(Attachment::kSynced) && !services_.roster.young();

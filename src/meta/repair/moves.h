@@ -17,7 +17,7 @@ class Moves {
 
  private:
   std::vector<NodeInfo*> Staying(const Entry& entry, NodeId leaver) const;
-  wire::Message CopyAway(Entry& entry, NodeInfo& leaver, std::vector<NodeInfo*> staying);
+  wire::Message CopyAway(Entry& entry, const std::vector<NodeInfo*>& staying);
   void Vacate(Entry& entry, NodeId leaver, size_t needed, const Respond& respond);
   void End(Entry* entry, NodeId leaver, const wire::Response* response, const Respond& respond);
 

@@ -32,13 +32,18 @@ Fit NextFitOn(const NodeInfo& node, uint64_t size, Time now) {
   return node.doubted(now) ? std::max(fit, Fit::kDoubtful) : fit;
 }
 
+bool Holds(const NodeInfo& node, const Entry& entry) {
+  const Copy* copy = entry.CopyOn(node.id);
+  return copy != nullptr && copy->state == Copy::kHeld;
+}
+
 bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
            const std::vector<NodeInfo*>& beside) {
   const auto same_domain = [&](const NodeInfo* other) {
     return other->heartbeat.domain() == node.heartbeat.domain();
   };
   return FitOn(node, entry.size, 0) != Fit::kNone && CanTake(node, entry.size) && catalog.attached(node.id) &&
-         std::ranges::none_of(beside, same_domain);
+         std::ranges::none_of(beside, same_domain) && !Holds(node, entry);
 }
 
 }  // namespace
@@ -69,7 +74,8 @@ NodeInfo* ChooseRepairTarget(const Catalog& catalog, const Entry& entry, const s
   if (best == Fit::kNone) return nullptr;
   const auto choose = [&](const auto& wanted) {
     const auto allowed = [&](const NodeInfo& node) {
-      return wanted(node) && catalog.attached(node.id) && node.repairs < kMaxRepairsPerNode;
+      return wanted(node) && catalog.attached(node.id) && node.repairs < kMaxRepairsPerNode &&
+             !Holds(node, entry);
     };
     const auto chosen = ChooseNodes(services.loop, services.roster, services.membership.map().members_size(),
                                     {.size = size, .count = 1, .beside = beside, .allowed = allowed});

@@ -1,5 +1,7 @@
 #include "check/fate_watch.h"
 
+#include <ranges>
+
 namespace rangewell::sim {
 
 void FateWatch::Observe(Program& node, const node::ReplicaEvent& event) {
@@ -19,17 +21,16 @@ bool FateWatch::Befell(MissReason reason, const Tenure& tenure) {
   };
   if (reason == MissReason::kEvicted) return story.evicted;
   if (reason == MissReason::kExpired) return pool_.now() >= tenure.may_expire;
-  if (reason == MissReason::kRemoved) return tenure.remove_asked;
+  if (reason == MissReason::kRemoved) return history_.RemoveMayTouch(tenure);
   return story.failed || !tenure.damaged_on.empty() || std::ranges::any_of(story.holders, failed);
 }
 
 void FateWatch::Ended(const Call& call) {
   const MissReason reason = call.status.miss_reason();
   if (reason == MissReason::kUnknown || call.pieces.size() > 1) return;
-  const auto& tenures = history_.TenuresOf(call.key);
-  for (auto tenure = tenures.rbegin(); tenure != tenures.rend(); ++tenure) {
-    if (Befell(reason, *tenure)) return;
-    if (tenure->put->ok() && tenure->put->yes && tenure->put->end < call.start && !tenure->given_up) break;
+  for (const Tenure& tenure : std::views::reverse(history_.TenuresOf(call.key))) {
+    if (Befell(reason, tenure)) return;
+    if (tenure.put->ok() && tenure.put->yes && tenure.put->end < call.start && !tenure.given_up) break;
   }
   // An owner may have ordered a commit that no node lived to make.
   if (!history_.HasPutInDoubt(call.key)) violations_.Add("the wrong reason: {}", call.ToString());

@@ -44,12 +44,7 @@ Tenure* History::Committed(const std::string& key, const Version& version) {
   Tenure tenure = std::move(*upload);
   versions.uploads.erase(upload);
   tenure.from = pool_.now();
-  // A remove names the version that it found, so one that had ended cannot touch this one.
-  const auto may_touch = [&](const Call* remove) {
-    return remove->end >= tenure.ready && key.starts_with(remove->prefix);
-  };
-  tenure.remove_asked =
-      std::ranges::any_of(versions.removes, may_touch) || std::ranges::any_of(clears_, may_touch);
+  tenure.remove_asked = RemoveMayTouch(tenure);
   if (const std::optional<Duration> ttl = tenure.put->ttl) {
     // A node that hears no meta server counts on its own clock, which may be fast.
     tenure.may_expire = tenure.ready + *ttl - *ttl * pool_.shape().drift_ppm / 1'000'000;
@@ -176,6 +171,14 @@ const Tenure& History::Latest(const std::string& key) {
   if (!versions.tenures.empty()) return versions.tenures.back();
   if (versions.uploads.empty()) throw std::logic_error("no node has had a version of " + key);
   return versions.uploads.back();
+}
+
+// A remove names the version that it found, so one that had ended cannot touch this one.
+bool History::RemoveMayTouch(const Tenure& tenure) {
+  const auto may_touch = [&](const Call* remove) {
+    return remove->end >= tenure.ready && tenure.key.starts_with(remove->prefix);
+  };
+  return std::ranges::any_of(keys_[tenure.key].removes, may_touch) || std::ranges::any_of(clears_, may_touch);
 }
 
 bool History::HasPutInDoubt(const std::string& key) {

@@ -88,6 +88,7 @@ class History {
   bool MayBeReplaced(const Tenure& tenure);
   // Whether a put that was never told so may have taken effect, though no node has committed it.
   bool HasPutInDoubt(const std::string& key);
+  bool RemoveMayTouch(const Tenure& tenure);  // Or a clear, of those that have begun.
 
  private:
   struct Key {

@@ -38,6 +38,23 @@ TEST_P(ClearingPrefixes, TakesOnlyTheKeysThatBeginWithIt) {
   EXPECT_TRUE(Has("b/a/"));
 }
 
+TEST_P(ClearingPrefixes, ManyThatWaitKeepNoOtherNamespaceWaiting) {
+  Begin({.shards = 1});
+  for (int i = 0; i < 70; ++i) sim->Put(0, std::to_string(i) + "/k", 1, 5s, /*replicas=*/4);
+  sim->AwaitCalls();
+  sim->Pause(sim->nodes()[0]);
+  for (int i = 0; i < 70; ++i) sim->Clear(0, 60s, std::to_string(i) + "/");
+  sim->RunFor(500ms);
+  bool cleared = false;
+  sim->StartTenant("other", nullptr).client->ClearAsync({1s}, [&](const auto& count) {
+    cleared = count.ok();
+  });
+  sim->RunFor(2s);
+  EXPECT_TRUE(cleared);
+  sim->Resume(sim->nodes()[0]);
+  sim->AwaitCalls();
+}
+
 TEST_P(ClearingPrefixes, ARemoveOfAKeyIsNoClearOfThatPrefix) {
   Program& holder = PutOnOneUnknownNode({"a/", "a/1"});
   EXPECT_CODE(Remove("a/"), kOk);

@@ -56,6 +56,30 @@ TEST_P(Resizing, MovesWhatDoesNotFitAndThenGrowsAgain) {
   EXPECT_TRUE(sim->Await(sim->Put(0, "large", 2 * kMemory, 30s, /*replicas=*/1)).yes);
 }
 
+TEST_P(Resizing, ANewHolderThatDrainsAtOnceIsReplaced) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Fill("", 1, 2);
+  Program& added = sim->AddNode(kMemory);
+  sim->AwaitServing();
+  Slow(sim->nodes()[1].id(), node().id(), 100ms);  // So the drain begins during the roll call.
+  EXPECT_TRUE(Resize(kSize / 2, [&] {
+                Until([&] { return node().node->IsVacating(Latest("0").version); });
+                sim->Drain(0, added, 1s, [](const Status&) {});
+              }).ok());
+  sim->AddNode(kMemory);
+  sim->RunFor(20s);
+  EXPECT_EQ(WithHolders(2), 1);
+}
+
+TEST_P(Resizing, MovesWithinItsOwnDomain) {
+  Begin({.nodes = 2, .domains = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 30, 1);
+  const auto report = Resize(kMiB);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_GT(report->moved.replicas, 0);
+  EXPECT_EQ(WithHolders(1), 30);
+}
+
 TEST_P(Resizing, InAFullPoolGivesUpSecondCopiesBeforeLastOnes) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
   Fill("one ", 15, 1);
