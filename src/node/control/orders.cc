@@ -89,24 +89,7 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
                               Answer(link, id, wire::ResponseMessage(outcome));
                             }});
     case wire::Order::VACATE:
-      if (!store_.draining() && !order.resizing()) return answer(false);
-      return repairer_.Add({.key = order.key(),
-                            .version = version,
-                            .digest = order.digest(),
-                            .replica_set = replica_set,
-                            .sources = {order.sources().begin(), order.sources().end()},
-                            .done =
-                                [this, &link, id, answer, version](wire::Answer outcome) {
-                                  if (outcome == wire::BUSY)
-                                    return Answer(link, id, wire::ResponseMessage(outcome));
-                                  if (outcome != wire::QUEUED) return answer(outcome == wire::OK);
-                                  wire::Message pinned = wire::ResponseMessage(wire::QUEUED);
-                                  pinned.mutable_response()->set_pinned_ms(
-                                      wire::ToPinMillis(store_.Locate(version).pinned_for));
-                                  Answer(link, id, std::move(pinned));
-                                },
-                            .vacate = true,
-                            .evicts = order.resizing() && order.sources_size() < order.replica_set_size()});
+      return store_.draining() || order.resizing() ? Vacate(link, id, order) : answer(false);
     case wire::Order::LOCATE:
     case wire::Order::PIN:
     case wire::Order::PREFETCH:
@@ -118,6 +101,25 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
     default:
       return answer(false);
   }
+}
+
+// QUEUED says that only this replica is pinned, and BUSY that it is pinned and would have been evicted.
+void Orders::Vacate(Link& link, uint64_t id, const wire::Order& order) {
+  const Version version = wire::VersionOf(order.version());
+  const auto done = [this, &link, id, version](wire::Answer outcome) {
+    const bool told = outcome == wire::OK || outcome == wire::QUEUED || outcome == wire::BUSY;
+    wire::Message answer = wire::ResponseMessage(told ? outcome : wire::MISS);
+    answer.mutable_response()->set_pinned_ms(wire::ToPinMillis(store_.Locate(version).pinned_for));
+    Answer(link, id, std::move(answer));
+  };
+  repairer_.Add({.key = order.key(),
+                 .version = version,
+                 .digest = order.digest(),
+                 .replica_set = {order.replica_set().begin(), order.replica_set().end()},
+                 .sources = {order.sources().begin(), order.sources().end()},
+                 .done = done,
+                 .vacate = true,
+                 .evicts = order.resizing() && order.sources_size() < order.replica_set_size()});
 }
 
 void Orders::Answer(const Link& link, uint64_t id, wire::Message response) {

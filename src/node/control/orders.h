@@ -34,6 +34,7 @@ class Orders {
   RelayPuller& relay_puller() { return relay_puller_; }
 
  private:
+  void Vacate(Link& link, uint64_t id, const wire::Order& order);
   void Answer(const Link& link, uint64_t id, wire::Message response);
   void AnswerStep(const Link& link, uint64_t id, bool done);
   void AddFigures(wire::Response& response);

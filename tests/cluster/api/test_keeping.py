@@ -48,7 +48,7 @@ def test_an_object_is_explained(pool, shared_pool, namespace) -> None:
     found = pool.explain("k")
     assert (found.present, found.size, found.reason) == (True, 3, None)
     assert found.tiers == dict.fromkeys(pool.stat("k").holders, "memory")
-    assert 0 < found.pinned_for <= 500 < found.ttl <= 1000
+    assert 0 < found.pinned_for <= 500 < found.ttl <= 1000.001  # An expiry is rounded up.
     assert shared_pool.run("explain", "k", "--namespace", namespace).stdout.count(b"memory, pinned for") == 2
 
 
