@@ -385,7 +385,7 @@ With the new admission and budgets too, [0.48 to 0.74% of reads fail](where-the-
 In 50001497 the simulated operator gave its order 45 s into the check's minute, and the pool needed 15 s more. The ledgers and disks of `217af9ec`, `af5ea743` and `63604b1b` open in `test_stored_data.py`, and `stories/ledger/upgrade.cc` upgrades with kept memory.
 A live pool of `63604b1b`, with five nodes, disks, kept memory and removes behind an absent node, served 4 s after its upgrade, and all 200 keys were right.
 
-**Next steps.**
+**Next steps.** [The first three](cheap-takeovers.md) have since been taken.
 
 1. Make a takeover cheap. Each heir attaches every node and takes its inventory, even with a whole mirror and a current node.
 2. Let an heir answer from its own mirror while it attaches. `Standby::AskNodes` canvasses every node once that mirror is 3 s old, which is a second into the takeover. That was read, and not measured.
