@@ -70,11 +70,14 @@ They failed 79%, 72% and 8% of reads, with 365, 132 and 3 late calls and no wron
 `fleet --hosts 300 --metas 16 --rate 2500 --node-bytes 16MB` ran twice on five cores of a busy machine, with all but the last change. No survivor's read failed. The p99 was 4 to 9 ms before the kills, and 46 and 33 ms in the takeover's worst second.
 A profile of the servers showed about 0.9 s of extra processor time for the takeover, in all, with no peak: a quarter of their time was in sending.
 
+`heal --hosts 100 --metas 16 --node-bytes 16MB --rate 2500` ran once there, with every change. No survivor's read failed, and their p99 was 20 ms in the takeover's second and 14 in the return's.
+The returning server got its shards in ten steps over 0.7 s, and one put took over 50 ms, namely 160.
+
 **A wrong guess.** The first profile had the servers spinning in passes, for 3 cores. It had been started by a line in a buffered log, and was of the run's end, when every node is stopped. That is how the cost of the passes was found, for deaths as well as inventories.
 
 ## What is left
 
-- Time `fleet` on quiet cores. `heal` and `rack` [met their targets](timing-one-view.md) before these changes, and were not run after them.
+- Time `fleet` on quiet cores. `heal` and `rack` [met their targets](timing-one-view.md) before these changes, and were not run at full size after them.
 - The longest turn of a server in a takeover was not measured again.
 - Puts that take 320 to 620 ms in a handover were not traced. In the simulator, whose ledger is quick, the slowest took 34 ms. We suspect two things: each old owner releases its shards by its own swap of the one map, and a put's pauses double, up to 300 ms.
 - Each old owner tells every node when it gives a shard up, which is 9,000 messages when a server returns.
