@@ -61,8 +61,8 @@ More puts are in doubt when an owner dies. So one whose holder shows that it was
 | 128 asyncio tasks | 20,400, 19,200, 23,100 | 19,300, 18,600, 22,200 | |
 | Python on 8 cores, one full node: `put_many` of 32 of 256 KiB, mean in ms | 3.96, 3.75, 4.05 | 3.47, 3.88, 3.21 | |
 
-Lone puts and those of 256 KiB form few convoys, or none. The last row is the call that LMCache's plug-in makes. `make bench-lmcache` was run only before the changes, on four busy cores: 5.4 to 6.5 ms a batch, and 3.8 for Redis.
-A profile there showed about a quarter of the time in copies and checksums, and the rest in placing and committing, which hardly overlap with them.
+Lone puts and those of 256 KiB form few convoys, or none. The last row is the call that LMCache's plug-in makes. LMCache's own benchmark was run only on four cores of a busy machine. It stored 1.08, 1.64 and 1.56 GB/s in turns with Redis's 1.47, 2.36 and 2.12.
+Before the changes, one run of each had 1.29 and 2.21. A profile of that call showed about a quarter of the time in copies and checksums, and the rest in placing and committing, which hardly overlap with them.
 
 ## Each change by itself
 
