@@ -140,7 +140,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [small-reads.md](small-reads.md) | Where a small read's time goes, and why half the allocations gained 3% |
 | [lean-reads.md](lean-reads.md) | A read beside the bare program: allocators, compilers and fewer instructions each gain under 4% |
-| [the-lookups-tail.md](the-lookups-tail.md) | A status call was the slowest 1% of lookups, and turns for the nodes' streams |
+| [the-lookups-tail.md](the-lookups-tail.md) | A status call that held lookups up once a second, and turns for the nodes' streams |
 | [compact-entries.md](compact-entries.md) | Entries that are packed while nothing uses them |
 | [meta-on-several-cores.md](meta-on-several-cores.md) | Whole servers as threads, and the designs that share state |
 | [cheaper-deadlines.md](cheaper-deadlines.md) | The kernel's copy in place of a yield, and the lock that cost an overloaded pool a quarter of its reads |

@@ -24,3 +24,15 @@ Only the first was built. The others were weighed by the code and by the profile
 The protocol is unchanged, so the simulator has nothing new to run: threads that die together are servers that die together. The threads share only their credentials, the log and the counts of messages.
 
 **A lookup can still wait for a takeover,** on the thread that does it. What bounds that wait is [the turns](the-lookups-tail.md), and not the threads.
+
+## The figures
+
+**The scaling has not been measured,** since only four busy cores were to be had. On those, two clients got 50,500 lookups a second from one server of four threads, and 44,100 from four servers, in one run of a second. That shows only that threads are no worse than processes.
+Four servers have had [2.65 times the rate of one](../docs/performance.md), with their clients on the same 32 cores. These commands measure it:
+
+```sh
+rangewell-bench lookups
+rangewell-bench many --metas 2 --meta-threads 4 --objects 250000 --rate 500 --seconds 1 --warm-up 0.5 --no-faults    # and 1 and 2
+```
+
+A server of three threads that joins, is scraped, is killed, returns and leaves was clean under TSan, with each kind of ledger.
