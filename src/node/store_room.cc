@@ -30,6 +30,12 @@ size_t PagesToFreeAtOnce(const Arena& arena, size_t page_count) {
                                         arena.PagesFor(kMostBytes)}));
 }
 
+// With `more` that it is about to get. 0 unless it is a put.
+size_t PagesOfPut(storage::Index& index, const Arrival& arrival, size_t more) {
+  const Replica* arriving = arrival.cause == Arrival::kPut ? index.Find(arrival.version) : nullptr;
+  return arriving != nullptr ? std::max<size_t>(1, arriving->pages + more) : 0;
+}
+
 }  // namespace
 
 bool Store::CouldFit(size_t page_count) const {
@@ -43,10 +49,8 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   std::lock_guard making_room(room_mutex_);
   awaited.keepers = awaited.saves = false;
   if (!CouldFit(page_count)) return false;
-  if (std::lock_guard lock(mutex_); client_pins_.cost() > 0) {
-    const Replica* arriving = arrival.cause == Arrival::kPut ? index_.Find(arrival.version) : nullptr;
-    EndClientPins(arriving != nullptr ? std::max<size_t>(1, arriving->pages + page_count) : 0);
-  }
+  if (std::lock_guard lock(mutex_); client_pins_.cost() > 0)
+    EndClientPins(PagesOfPut(index_, arrival, page_count));
   // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
   // reserve.
   if (arrival.cause == Arrival::kRepair && arena_->PagesFor(room().free) < page_count) return false;

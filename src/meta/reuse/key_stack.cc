@@ -20,7 +20,7 @@ void KeyStack::Fit(double objects) {
 
 std::optional<KeyStack::Record> KeyStack::Take(uint64_t hash) {
   if (!Samples(hash)) return std::nullopt;
-  const auto found = std::find(hashes_.rbegin(), hashes_.rend(), hash);
+  const auto found = std::ranges::find(hashes_.rbegin(), hashes_.rend(), hash);
   if (found == hashes_.rend()) return std::nullopt;
   const ptrdiff_t depth = found - hashes_.rbegin() + 1;
   Record record = records_.end()[-depth];

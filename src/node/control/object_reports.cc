@@ -25,6 +25,15 @@ wire::Uses::Use& AddUse(const Link& link, const Usage& usage, wire::Message& rep
   return use;
 }
 
+// One that does not rest, if there is one.
+const Link* AnyInTouch(MetaLinks& links, Time now) {
+  const Link* found = nullptr;
+  for (const Link& link : links.all()) {
+    if (link.InTouch(now) && (found == nullptr || !link.rests())) found = &link;
+  }
+  return found;
+}
+
 }  // namespace
 
 Link* ObjectReports::OwnerOf(const std::string& key) const {
@@ -71,10 +80,7 @@ void ObjectReports::SendUses(Uses which) {
   const Time now = loop_.Now();
   if (which == Uses::kAsk && now < std::exchange(asked_at_, now) + kHeartbeatInterval)
     quick_until_ = now + wire::kRestInterval;
-  const Link* detour = nullptr;
-  for (const Link& link : links_.all()) {
-    if (link.InTouch(now) && (detour == nullptr || !link.rests())) detour = &link;
-  }
+  const Link* detour = AnyInTouch(links_, now);
   wire::Message detoured;
   std::set<uint64_t> urgent;
   for (Usage& usage : which == Uses::kFrequent ? store_.TakeFrequentUsage() : store_.TakeUsage()) {
