@@ -118,6 +118,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [audit-recency.md](audit-recency.md) | How the audit judges evictions without the nodes' word |
 | [audit-recovery.md](audit-recovery.md) | The audit, and a pool that halts |
 | [audit-membership.md](audit-membership.md) | An audit of the one view, on real processes |
+| [breaking-the-cheaper-calls.md](breaking-the-cheaper-calls.md) | Trying to break suggested nodes, rests, threads, pins, prefixes and resizes |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [ci.md](ci.md) | Stages side by side, with cores of their own for tests that have deadlines |
 | [steady-tests.md](steady-tests.md) | Why tests failed on a starved machine, and what replaced them |
