@@ -60,7 +60,7 @@ With 600 nodes, two servers and 6,000 reads a second on four cores, the servers 
 The limit now holds only for the first long turn, and the same run lost 6. That build also had resting streams, so only the unit test shows the fix by itself.
 
 We found this by a mistake: three pools of 600 nodes at once on 32 cores, in which every run was overloaded and so said nothing about the tail.
-**One of those 15 runs broke two promises, and we did not keep which.** No read was wrong or late in it. It was before the fix, with seed 83 and turns of up to 158 ms, and five overloads here did not repeat it.
+**One of those 15 runs broke two promises, and we did not keep which.** No read was wrong or late in it. It was before the fix, with seed 83 and turns of up to 158 ms, and a dozen overloads here broke no promise but the deadline.
 
 ## What is left
 
