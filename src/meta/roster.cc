@@ -39,7 +39,8 @@ void Roster::RenewalsWereRead() {
 }
 
 Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
-  const Time listening_since = std::min(connected_since(), node.succeeded() ? informed_since() : loop_.Now());
+  const bool gaps_count = node.succeeded() && connected_since() != kNever;
+  const Time listening_since = std::min(connected_since(), gaps_count ? informed_since() : loop_.Now());
   return std::max(UnheardForALeaseAt(node), listening_since + kLease);
 }
 

@@ -90,7 +90,8 @@ struct NodeInfo {
   bool up() const { return channel != nullptr; }
   bool rests() const { return presumed_until == kNever; }
   Time LastHeard(Time now) const { return std::max(channel->last_heard(), std::min(now, presumed_until)); }
-  // It has probably ended. That may hasten a repair, but never a miss or a change.
+  // It has probably ended. That may hasten a repair, but no change, and a miss only once the node has gone
+  // unheard for a lease.
   bool succeeded() const { return !up() && succeeded_at != kNever; }
   bool loses_large_packets() const { return inventories_broken > 2; }
   bool answering() const { return reach == kReached && checks_missed == 0; }
