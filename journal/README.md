@@ -97,6 +97,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [recovery-model.md](recovery-model.md) | Halting and `recover` in the model, step by step, and seven holes that it found |
 | [membership.md](membership.md) | One view for the pool or one for each server: both modelled and counted, how the first was built, and what it gained |
 | [cheap-takeovers.md](cheap-takeovers.md) | What a meta server's death cost the nodes and the clients, and why digests were not built |
+| [a-quiet-pool.md](a-quiet-pool.md) | Streams that rest, what etcd does at rest, and the membership's bugs |
 | [review-of-the-membership.md](review-of-the-membership.md) | A model's review of one view and of changed tests: what it found, and what it did not read |
 | [review-of-the-cheaper-calls.md](review-of-the-cheaper-calls.md) | A model's review of cheaper puts and takeovers, pins, prefixes, resizes and the bf16 code, and of changed tests |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |

@@ -390,9 +390,8 @@ A live pool of `63604b1b`, with five nodes, disks, kept memory and removes behin
 1. Make a takeover cheap. Each heir attaches every node and takes its inventory, even with a whole mirror and a current node.
 2. Let an heir answer from its own mirror while it attaches. `Standby::AskNodes` canvasses every node once that mirror is 3 s old, which is a second into the takeover. That was read, and not measured.
 3. Send a client what has changed in the map, or have it ask one server.
-4. Have a node send its heartbeat each second to two servers, and to the rest only with news. No safety rule depends on which server answers, but the limits of silence must follow **(not modelled)**. Idle messages would fall from 2NM to about 4N.
-5. Fence a server whose large writes to the ledger are lost, as one that cannot read is fenced.
-6. Put a server's orderly leaving in the model. It lacks that, and so missed the one wrong answer that a review found: a server that had left the map unawares went on granting.
+
+Heartbeats to only two servers, and the fencing of a server whose large writes are lost, [have since been built](a-quiet-pool.md).
 
 ## Runs
 
