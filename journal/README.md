@@ -54,7 +54,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [small-objects.md](small-objects.md) | Small pages in blocks, an allowance that borrows slabs, and what a `put_many` costs |
 | [small-puts-in-batches.md](small-puts-in-batches.md) | Many small replicas in one message, and why a wide pool gains less from that |
-| [cheap-puts.md](cheap-puts.md) | Nodes that an owner suggests, why convoys lost, and why no round of a commit can go |
+| [cheap-puts.md](cheap-puts.md) | Why suggested nodes and convoys were taken out, and why no round of a commit can go |
 | [put-paths.md](put-paths.md) | One lent copy of a large put, and the costs of small ones: tried, and not yet kept |
 | [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
 | [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |

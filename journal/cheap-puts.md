@@ -2,7 +2,10 @@
 
 **The problem.** A put took six round trips and 25 messages. `many` failed a third or more of its calls, and filled its pool at under 30,000 puts a second. The targets were under 0.01%, and 100,000.
 
-**Both targets are missed, by far.** A put that follows another now takes five round trips, and three messages fewer. That saves up to a fifth of its time. The one change that looked large on four cores halved the rate on 32, and was taken out.
+**Both targets are missed, by far.** A put still takes six round trips, and has one message fewer. The one change that looked large on four cores halved the rate on 32, and was taken out.
+
+**Suggestions were then taken out too** ([the patch](suggested-nodes.patch)). They spared a round trip, and up to a fifth of the time of small puts that follow each other, but gained nothing in `many` and cannot in `fleet`.
+With them a put of a key that exists could make a full node evict, where promise 2 says that it changes nothing. They could come back if a node refused to make room for such a write. **Every figure below that is not "before" or "no suggestions" has them.**
 
 ## No round of the commit can go
 

@@ -45,10 +45,6 @@ inline constexpr uint64_t kMaxWriteStep = 512 * kKiB;
 // An object whose bytes and attributes come to no more than this travels in one message, with others like it.
 inline constexpr size_t kMaxSmallObjectBytes = 16 * kKiB;
 inline constexpr size_t kMaxSmallWrites = 64;  // In that message.
-// A put of up to so many bytes may go to nodes that were only suggested. Sending more, to find its key taken,
-// would cost more than asking. Against the suggestion's bytes it counts for at least the second.
-inline constexpr uint64_t kMostUnplacedBytes = 256 * kKiB;
-inline constexpr uint64_t kLeastUnplacedBytes = 4 * kKiB;
 inline constexpr size_t kMaxOrdersPerResponse = 256;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 

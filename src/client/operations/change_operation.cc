@@ -9,8 +9,8 @@ Status ChangeTimedOut(const std::string& obstacle) {
 
 void ChangeOperation::Start() { Begin(); }
 
-void ChangeOperation::AskOwner(wire::Message call, std::function<void(const wire::Response&, bool)> answered,
-                               bool may_stay_here) {
+void ChangeOperation::AskOwner(wire::Message call,
+                               std::function<void(const wire::Response&, bool)> answered) {
   if (call_->revoked()) return;  // The caller has moved on, and the operation is about to be abandoned.
   // The answer is always posted, since the router may give it at once, and it may end the operation.
   Router::Answered post_home = [&home = loop(), answered = lifetime_.Guard(std::move(answered))](
@@ -19,12 +19,10 @@ void ChangeOperation::AskOwner(wire::Message call, std::function<void(const wire
       answered(response, heard);
     });
   };
-  SuggestedNodes& way = context_.suggested_nodes;
-  if (&loop() == &context_.meta_loop()) return way.AskOwner(key_, call, may_stay_here, std::move(post_home));
+  if (&loop() == &context_.meta_loop()) return context_.router.AskOwner(key_, call, std::move(post_home));
   context_.meta_loop().Post(
-      [&way, key = key_, call = std::move(call), may_stay_here, post_home = std::move(post_home)]() mutable {
-        way.AskOwner(key, call, may_stay_here, std::move(post_home));
-      });
+      [&router = context_.router, key = key_, call = std::move(call),
+       post_home = std::move(post_home)]() mutable { router.AskOwner(key, call, std::move(post_home)); });
 }
 
 void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback again) {

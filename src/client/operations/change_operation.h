@@ -23,9 +23,7 @@ class ChangeOperation : public Operation {
   virtual bool in_doubt() const { return false; }
 
   // `heard` is false if no response came, so that the call may or may not have been carried out.
-  // `may_stay_here` is as in SuggestedNodes.
-  void AskOwner(wire::Message call, std::function<void(const wire::Response&, bool heard)> answered,
-                bool may_stay_here = false);
+  void AskOwner(wire::Message call, std::function<void(const wire::Response&, bool heard)> answered);
 
   // For a response that is not a success: has `again` called after a pause, or ends the operation.
   void RetryOrFail(const wire::Response& response, io::Callback again);

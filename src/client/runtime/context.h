@@ -8,7 +8,6 @@
 #include "client/lookup/resolver.h"
 #include "client/lookup/router.h"
 #include "client/lookup/touch.h"
-#include "client/operations/put/suggested_nodes.h"
 #include "client/runtime/admission.h"
 #include "client/runtime/call_table.h"
 #include "client/runtime/io_thread.h"
@@ -29,8 +28,7 @@ struct Context {
         io_threads(MakeIoThreads(loops, credentials, dispatcher, local_nodes.get())),
         views(loops.front()->Random()),
         router(*loops.front(), credentials, std::move(address)),
-        resolver(io_threads.front()->connections(), router, tallies),
-        suggested_nodes(*loops.front(), router) {}
+        resolver(io_threads.front()->connections(), router, tallies) {}
 
   // The earliest of the least loaded, so that a quiet client keeps to few threads and few connections.
   // A busy client that can spare its first I/O thread leaves that one to lookups and refusals, which must be
@@ -61,7 +59,6 @@ struct Context {
   Router router;
   Resolver resolver;
   Touches touches;
-  SuggestedNodes suggested_nodes;
 
  private:
   static std::vector<std::unique_ptr<IoThread>> MakeIoThreads(const std::vector<io::Loop*>& loops,

@@ -19,11 +19,6 @@ constexpr size_t kAbortsRemembered = 256;
 // any later owner can tell.
 constexpr uint64_t kPreparedExpiryStep = 64;
 
-// One suggestion stands for so much of a node's memory, which is far less than placement lets nodes differ
-// by.
-constexpr uint64_t kSuggestedOneIn = 256;
-constexpr uint64_t kMostSuggestedBytes = 4 * kMiB;
-
 bool IsOnlyPrepared(uint64_t expires_ms) { return expires_ms != 0 && expires_ms % kPreparedExpiryStep == 0; }
 
 }  // namespace
@@ -68,16 +63,6 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   return std::nullopt;
 }
 
-std::optional<wire::Message> Puts::QuotaRefusal(const std::string& key, uint64_t size,
-                                                size_t replicas) const {
-  const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(key));
-  if (quota == 0 || size <= quota / replicas) return std::nullopt;
-  return wire::ResponseMessage(wire::INVALID,
-                               fmt::format("{} replicas of {} bytes exceed the namespace's quota of {} "
-                                           "bytes: raise it with `rangewell quota`",
-                                           replicas, size, quota));
-}
-
 wire::Message Puts::Place(const wire::Place& place, const std::string& writer_host) {
   size_t replicas = place.replicas() != 0 ? place.replicas() : services_.default_replicas;
   if (replicas > kMaxReplicas || place.keep_size() > static_cast<int>(replicas)) {
@@ -97,7 +82,13 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   if (place.has_in_doubt() && reconciler_.WasEvictedYoung(in_doubt))
     return Exists(in_doubt, /*complete=*/true);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
-  if (auto refusal = QuotaRefusal(place.key(), place.size(), replicas)) return std::move(*refusal);
+  if (const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(place.key()));
+      quota != 0 && place.size() > quota / replicas) {
+    return wire::ResponseMessage(wire::INVALID,
+                                 fmt::format("{} replicas of {} bytes exceed the namespace's quota of {} "
+                                             "bytes: raise it with `rangewell quota`",
+                                             replicas, place.size(), quota));
+  }
   wire::Message targets = Choose(place, replicas, writer_host);
   if (targets.response().answer() == wire::OK) services_.begun_puts.Add(place.key(), services_.loop.Now());
   targets.mutable_response()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
@@ -127,7 +118,10 @@ wire::Message Puts::Choose(const wire::Place& place, size_t replicas, const std:
                              .allowed = allowed});
   if (chosen.size() < missing) return WhyTooFewNodes(place, replicas);
   wire::Message targets = wire::ResponseMessage(wire::OK);
-  NameNodes(chosen, *targets.mutable_response());
+  for (const NodeInfo* node : chosen) {
+    targets.mutable_response()->add_nodes(node->address());
+    targets.mutable_response()->add_incarnations(node->incarnation());
+  }
   return targets;
 }
 
@@ -193,12 +187,6 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   services_.begun_puts.Remove(commit.key());
   if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
-  // What a Place would have seen to. The writer then asks for nodes.
-  if (commit.unplaced() && !commit.exact_replicas() &&
-      std::cmp_not_equal(commit.holders_size(), services_.default_replicas))
-    return respond(wire::ResponseMessage(wire::RETRY, "the pool's number of replicas has changed"));
-  if (commit.unplaced() && QuotaRefusal(commit.key(), manifest->size(), commit.holders_size()))
-    return respond(wire::ResponseMessage(wire::RETRY, "the object may exceed its namespace's quota"));
 
   NodeIds holders;
   absl::InlinedVector<std::string_view, 4> domains;
@@ -221,8 +209,6 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   if (catalog_.Find(commit.key(), version) != nullptr)
     return respond(wire::ResponseMessage(wire::INVALID, "the commit names a version that exists"));
 
-  for (NodeId node : commit.unplaced() ? holders : NodeIds())
-    CountGiven(services_.roster[node], manifest->size(), services_.membership.map().members_size());
   Entry& entry = catalog_.Begin(commit.key(), version);
   entry.phase = Entry::kPreparing;
   entry.origin = {catalog_.tenure().NextStamp(), static_cast<uint8_t>(holders.size()),
@@ -383,24 +369,7 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
     return AskToMakeGood(*entry, put->respond);
   entry->seen_together = true;
   services_.reuse.NotePut(put->key, entry->size, entry->origin.expires_ms);
-  wire::Message stored = wire::ResponseMessage(wire::OK);
-  if (entry->size <= kMostUnplacedBytes) Suggest(*entry, put->writer_host, *stored.mutable_response());
-  put->respond(std::move(stored));
-}
-
-// The writer may never come back, so its puts count against these nodes only when they are committed.
-void Puts::Suggest(const Entry& stored, const std::string& writer_host, wire::Response& answer) {
-  const size_t replicas = stored.origin.may_shed ? services_.default_replicas : stored.origin.replicas;
-  const auto chosen = ChooseNodes(
-      services_.loop, services_.roster, services_.membership.map().members_size(),
-      {.count = replicas, .beside = {}, .writer_host = writer_host, .allowed = [this](const NodeInfo& node) {
-         return catalog_.TakesPuts(node.id);
-       }});
-  if (chosen.size() < replicas) return;
-  uint64_t bytes = kMostSuggestedBytes;
-  for (const NodeInfo* node : chosen) bytes = std::min(bytes, node->heartbeat.memory() / kSuggestedOneIn);
-  answer.set_reusable_bytes(bytes);
-  NameNodes(chosen, answer);
+  put->respond(wire::ResponseMessage(wire::OK));
 }
 
 }  // namespace rangewell::meta

@@ -79,7 +79,6 @@ class Puts {
 
   static wire::Message Exists(const Version& version, bool complete = false);
   std::optional<wire::Message> ObstacleTo(const std::string& key);
-  std::optional<wire::Message> QuotaRefusal(const std::string& key, uint64_t size, size_t replicas) const;
   wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
                        const Entry* entry = nullptr);
   bool NodesAreAttaching() const;
@@ -92,8 +91,6 @@ class Puts {
   void ConfirmAll(const PutPtr& put);
   bool NoteCommit(Entry* entry, NodeId node, const wire::Response* response);
   void GoLive(const PutPtr& put, bool committed);
-  // Names nodes for the writer's next puts, which then need not ask. See journal/cheap-puts.md.
-  void Suggest(const Entry& stored, const std::string& writer_host, wire::Response& answer);
   void Abort(const Put& put);
 
   // See puts_in_doubt.cc.

@@ -51,7 +51,8 @@ class Chooser {
     if (own != nullptr && Cost(*own) <= Cost(*best) + kMaxFuller && own->given <= best->given + kMaxAhead)
       best = own;
     best->assigned += vacancies_.size;
-    CountGiven(*best, vacancies_.size, meta_servers_);
+    best->given +=
+        meta_servers_ * static_cast<double>(vacancies_.size) / static_cast<double>(best->heartbeat.memory());
     vacancies_.beside.push_back(best);
     return best;
   }
@@ -151,18 +152,6 @@ class Chooser {
 bool CanTake(const NodeInfo& node, uint64_t size) {
   return node.up() && !node.displaced && node.reach != NodeInfo::kUnreachable && !node.draining() &&
          node.heartbeat.memory() > 0 && node.heartbeat.largest_object() >= size;
-}
-
-void CountGiven(NodeInfo& node, uint64_t size, int meta_servers) {
-  node.given += meta_servers * static_cast<double>(size) /
-                static_cast<double>(std::max<uint64_t>(node.heartbeat.memory(), 1));
-}
-
-void NameNodes(const std::vector<NodeInfo*>& chosen, wire::Response& answer) {
-  for (const NodeInfo* node : chosen) {
-    answer.add_nodes(node->address());
-    answer.add_incarnations(node->incarnation());
-  }
 }
 
 std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies) {

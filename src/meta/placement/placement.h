@@ -22,8 +22,5 @@ struct Vacancies {
 // Chooses up to `count` nodes, each in a failure domain of its own, and counts `size` against each.
 // `meta_servers` share the pool's keys, and each balances its own.
 std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies);
-// Counts a replica against its node, if that was not chosen for it.
-void CountGiven(NodeInfo& node, uint64_t size, int meta_servers);
-void NameNodes(const std::vector<NodeInfo*>& chosen, wire::Response& answer);
 
 }  // namespace rangewell::meta

@@ -293,7 +293,6 @@ def test_the_number_of_replicas_changes_only_when_the_meta_servers_agree(start_p
 
 
 def test_a_writer_that_never_pauses_gets_the_new_number_of_replicas(start_pool):
-    """Its puts ask for no nodes, unless their shard is handed over. So each writer keeps to one key."""
     cluster = start_pool(nodes=3, metas=3, replicas=1)
     restart_with(cluster, "meta:0", "--replicas=2")
     restart_with(cluster, "meta:1", "--replicas=2")

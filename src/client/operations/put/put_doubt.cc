@@ -25,14 +25,13 @@ void PutDoubt::Clear(transfer::ConnectionPool& connections, const std::string& k
   wire::SetVersion(question.mutable_withdraw()->mutable_version(), version_);
   const auto answered = [this, done](const wire::Response* response) {
     const bool withdrawn = response != nullptr && response->answer() == wire::OK;
-    never_decided_ |= withdrawn && written_once_ && response->aborted();
-    proven_ |= never_decided_ || (withdrawn && ++withdrawn_ == holders_.size());
+    proven_ |= withdrawn && ((written_once_ && response->aborted()) || ++withdrawn_ == holders_.size());
     undecided_ |= response != nullptr && response->answer() == wire::RETRY;
     // The others are awaited all the same, or they would keep their replicas until the put's deadline.
     if (++answered_ < holders_.size()) return;
     done(proven_ ? Status()
                  : Status(Code::kUnavailable,
-                          "a server failed during the put, and the key does not have it: put it again"));
+                          "a server failed during the put, and the key is empty: put it again"));
   };
   for (const auto& holder : holders_) {
     withdrawals_.push_back(std::make_unique<transfer::NodeRequest>(connections, holder->node(), question,

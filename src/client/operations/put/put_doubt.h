@@ -31,8 +31,6 @@ class PutDoubt {
              const std::function<void(Status)>& done);
   // A holder still has its replica, which an owner has yet to commit or to drop.
   bool undecided() const { return undecided_ && !stored_; }
-  // A holder has shown that no owner can have decided to commit it, so it has changed nothing at all.
-  bool never_decided() const { return never_decided_; }
 
  private:
   const Version version_;
@@ -40,7 +38,6 @@ class PutDoubt {
   std::vector<std::unique_ptr<transfer::NodeRequest>> withdrawals_;
   const bool written_once_;
   bool proven_ = false;
-  bool never_decided_ = false;
   bool undecided_ = false;
   size_t answered_ = 0;
   size_t withdrawn_ = 0;

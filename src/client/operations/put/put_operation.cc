@@ -31,7 +31,6 @@ PutOperation::~PutOperation() {
 void PutOperation::Begin() {
   replicas_.clear();
   uploads_begun_.clear();
-  unplaced_ = false;
   version_ = NewVersion(key_, {loop().Random(), loop().Random()});
   Place();
 }
@@ -56,23 +55,20 @@ void PutOperation::Place() {
                       std::back_inserter(slow));
   for (const std::string& node : slow) place.add_avoid(node);
   const size_t kept = place.keep_size();
-  AskOwner(
-      std::move(call),
-      [this, kept, replaced, avoided_slow = !slow.empty()](const wire::Response& response, bool heard) {
-        NoteOwnersAnswer(response, heard);
-        if (response.answer() == wire::OK) {
-          replica_count_ = kept + response.nodes_size();
-          unplaced_ |= response.reusable_bytes() > 0;
-          return Replace(replaced, response);
-        }
-        if (!avoided_slow || response.answer() == wire::EXISTS) return Placed(response);
-        // A slow node is better than none, and better than waiting for an owner that is away.
-        placing_ = false;
-        SettleForSlowNodes();
-        for (Replica& replica : replicas_) replica.overdue = false;
-        replicas_.empty() ? Place() : Proceed();
-      },
-      /*may_stay_here=*/!std::exchange(asked_, true));
+  AskOwner(std::move(call),
+           [this, kept, replaced, avoided_slow = !slow.empty()](const wire::Response& response, bool heard) {
+             NoteOwnersAnswer(response, heard);
+             if (response.answer() == wire::OK) {
+               replica_count_ = kept + response.nodes_size();
+               return Replace(replaced, response);
+             }
+             if (!avoided_slow || response.answer() == wire::EXISTS) return Placed(response);
+             // A slow node is better than none, and better than waiting for an owner that is away.
+             placing_ = false;
+             SettleForSlowNodes();
+             for (Replica& replica : replicas_) replica.overdue = false;
+             replicas_.empty() ? Place() : Proceed();
+           });
 }
 
 // A put that waits for a fault to end is in no queue, and its wait must not have later ones refused.
@@ -132,7 +128,6 @@ void PutOperation::Placed(const wire::Response& response) {
     doubt_->NoteStored();
     version_ = doubt_->version();
   } else if (doubt_ && response.aborted()) {
-    may_have_stored_ = true;
     doubt_.reset();
   } else if (doubt_) {
     return ClearDoubt();
@@ -212,7 +207,6 @@ void PutOperation::Commit() {
   commit.set_manifest(source_->manifest().Finish()->bytes());
   commit.set_exact_replicas(options_.replicas != 0);
   commit.set_completes(doubt_.has_value());
-  commit.set_unplaced(unplaced_);
   if (options_.ttl) commit.set_ttl_ms(std::chrono::ceil<std::chrono::milliseconds>(*options_.ttl).count());
   for (const Replica& replica : replicas_) {
     commit.add_holders(replica.upload->node());
@@ -228,6 +222,7 @@ void PutOperation::Committed(const wire::Response& response, bool heard) {
   const bool aborted = response.answer() == wire::MISS;
   const bool incomplete =
       response.answer() == wire::EXISTS && wire::VersionOf(response.version()) == version_;
+  may_have_stored_ |= !heard || incomplete;
   if (!doubt_ && (!heard || incomplete)) BeginDoubt();
   for (Replica& replica : replicas_) {
     if (stored) replica.upload->Release();
@@ -246,7 +241,6 @@ void PutOperation::Committed(const wire::Response& response, bool heard) {
 void PutOperation::Exists(const wire::Response& response) {
   if (!in_doubt()) return Conclude(false);
   if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version()) {
-    if (doubt_ && !doubt_->stored() && !may_have_stored_) return ClearDoubt();
     // False would promise that nothing changed, but an attempt may have been stored, read and removed since.
     return End({Code::kUnavailable, "another put holds the key now, and this one may have held it before"});
   }
@@ -271,7 +265,6 @@ void PutOperation::ClearDoubt() {
     if (!proof.ok() && doubt_->undecided())
       return Pause("its nodes have not heard from the key's new owner", [this] { Place(); });
     if (!proof.ok()) return End(std::move(proof));
-    may_have_stored_ |= !doubt_->never_decided();
     doubt_.reset();
     Place();
   });

@@ -30,7 +30,7 @@ class PutOperation final : public ChangeOperation {
   };
 
   void Begin() override;
-  bool in_doubt() const override { return may_have_stored_ || doubt_; }
+  bool in_doubt() const override { return may_have_stored_; }
   void Place();
   void Replace(const std::vector<std::string>& overdue, const wire::Response& response);
   void SettleForSlowNodes();
@@ -60,15 +60,12 @@ class PutOperation final : public ChangeOperation {
   std::vector<uint64_t> uploads_begun_;  // Of this version: the hashes of their nodes' addresses.
   std::list<Replica> replicas_;
   bool placing_ = false;
-  bool asked_ = false;     // For nodes, in any attempt.
-  bool unplaced_ = false;  // Its latest nodes were only suggested.
   std::unique_ptr<io::Timer> look_again_;
   uint64_t reported_ = 0;
 
   PutRetries retries_;
   std::optional<PutDoubt> doubt_;
-  // By an attempt that is no longer in doubt. Even one that was withdrawn may have ended a lost version.
-  bool may_have_stored_ = false;
+  bool may_have_stored_ = false;  // Even a withdrawn attempt may have ended a lost version.
 };
 
 }  // namespace rangewell::client
