@@ -75,6 +75,25 @@ I expected chunks that fit the core's own cache to win. They lose to the cost of
 - **A save coded into new memory,** which cost more than the coding: 84 MB took 37 to 40 ms of processor time, and takes 32 to 33 with reused memory. Plain takes 21 to 27.
 - **The decoder took the place of the host's stand-in for a GPU,** so `bench/gpu`'s rehearsal would have hung on its first put. It has a number of its own now.
 
+## On a quiet machine
+
+The two forms took turns on 32 quiet AMD cores, with seeds 81 to 83. The runs were shortened, to 10 s for `kestrel` with its kill and 3 s for `full`, so they do not prove a target met. None had a wrong byte or a late call.
+
+| | Plain | Coded | Target if coded |
+| --- | --- | --- | --- |
+| `kestrel`: `p99_ms` | 19.6, 19.0, 19.5 | **13.2, 13.1, 13.0** | 14 |
+| Its `put_p50_ms` | 29.1, 28.5, 28.9 | 17.6, 17.3, 17.6 | |
+| `kestrel --hosts 60 --rate 12000`: `p99_ms` | 63.1, 53.6, 52.2 | **25.2, 24.6, 24.0** | 28 |
+| Its failed reads, of 120,000 | 81, 13, 16 | 0, 0, 0 | |
+| `full`: CPU-s/GB | 0.75, 0.75, 0.74 | **0.99, 0.97, 0.95** | 0.45 of Redis's and Mooncake's: **missed** |
+| Its reads a second | 489, 491, 508 | 370, 387, 392 | |
+
+Redis and Mooncake ran once, beside the first coded run of `full`, and took 1.32 and 1.26 CPU-s/GB. So coded reads take 0.75 and 0.79 of theirs, and plain ones about 0.57 and 0.59.
+
+**I expected `full` to break even, as it had on four Intel cores, and it lost 30%.** Three quarters of the plain cost is 0.56, which is already about the target, so that would need a decoder that costs nothing.
+The other 0.41 is several times what decoding takes on one core. It was not profiled. My guess is memory: 16 readers keep 200 MB of slots under way, which outgrows these processors' caches, so each byte is written, read and written again.
+The next things to try are a smaller window for each read when many run, and decoding straight from the socket's buffer as each part is verified.
+
 ## Which form is the default
 
 These ran on four cores of a crowded machine, with the forms in turns. No run had a wrong byte.
@@ -101,15 +120,16 @@ These ran on four cores of a crowded machine, with the forms in turns. No run ha
 
 | | On the node's host | Over TCP |
 | --- | --- | --- |
-| A hit's first token, which takes about 200 ms | 0.98, 1.26 | 1.03, 1.01 |
-| A miss's first token | 0.99, 0.91 | 1.04, 1.01 |
-| Requests a second | 0.98, 0.81 | 1.10, 0.75 |
+| A hit's first token, which takes about 200 ms | 0.98, 1.26, 1.00 | 1.03, 1.01, 0.97 |
+| A miss's first token | 0.99, 0.91, 1.00 | 1.04, 1.01, 1.01 |
+| Requests a second | 0.98, 0.81, 1.11 | 1.10, 0.75, 1.06 |
 
 The second run was noisy: hits in vLLM's own cache, which use no pool, took from 172 to 340 ms. Decoding that prefix takes about 5 ms more of processor time, so it can hardly explain those 50 ms.
 In the first run one of the coded engine's 34 answers differed from that of the engine with no pool. In bf16 the way in which requests are batched can change an answer, and that run did not record whether this one was in a batch.
 So ten prompts were then answered from a coded load and from the engine's own cache, and their log-probabilities were equal to the last bit. The benchmark now counts batches apart.
+In the third run three answers differed, all in batches, and two of them were of engines that do not code.
 
-**Coding is the default.** The pool holds a third more, which gave a quarter more hits, and a hit saves far more than a local load loses. It is the worse form only where nearly all hits are local and memory is ample.
+**Coding is the default.** The pool holds a third more, which gave a quarter more hits, and a hit saves far more than a local load loses. It also cuts the p99 at peak by a third or more. It is the worse form where memory is ample, and hits are local or processors are scarcer than links.
 
 ## The GPU
 
