@@ -58,7 +58,10 @@ groups:
         annotations: {summary: "The ledger is slow enough to put shard ownership at risk."}
 
       - alert: RangewellNoStandby
-        expr: max by (job) (rangewell_meta_members) < 2
+        # Each thread of a server is a member, and has a series.
+        expr: >-
+          max by (job) (max by (job, instance) (rangewell_meta_members)
+          - count by (job, instance) (rangewell_meta_members)) < 1
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The pool has a single meta server."}

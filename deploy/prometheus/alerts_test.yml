@@ -113,12 +113,16 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'rangewell_meta_members{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_meta_members{job="rangewell-threads", thread="0"}', values: 2x90}
+      - {series: 'rangewell_meta_members{job="rangewell-threads", thread="1"}', values: 2x90}
       - {series: 'rangewell_meta_members{job="rangewell-well"}', values: 2x90}
     alert_rule_test:
       - eval_time: 75m
         alertname: RangewellNoStandby
         exp_alerts:
           - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "The pool has a single meta server."}
+          - exp_labels: {job: rangewell-threads, severity: ticket}
             exp_annotations: {summary: "The pool has a single meta server."}
 
   - interval: 1m

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kAckInterval = 50ms;
 constexpr Duration kProbeWriterAfter = 4s;
 constexpr uint64_t kLargestPacket = 64 * kKiB;  // As the kernel joins them.
-constexpr char kNoRoom[] = "its memory is taken by transfers under way";
+constexpr char kNoRoom[] = "its memory is taken by transfers under way, or has just been made smaller";
 
 }  // namespace
 
