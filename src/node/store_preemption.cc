@@ -80,9 +80,9 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     if (enough()) break;
     Replica* replica = FindPublished(version);
     if (replica == nullptr || replica->memory == nullptr || replica->client_pinned ||
-        storage::PutsGiveWayTo(*replica, namespaces_, memory_, index_.Find(arrival.version)))
+        storage::PutsGiveWayTo(*replica, namespaces_, memory_, index_.Find(arrival.version)) ||
+        objects.emplace_back(memory_.Open(*replica))->viewed())
       continue;
-    if (objects.emplace_back(memory_.Open(*replica))->viewed()) continue;
     victims.push_back(replica);
     pages += replica->pages, overhead -= std::min<size_t>(overhead, replica->overhead);
   }
