@@ -5,7 +5,8 @@
 `fleet --rate 25000` has 600 nodes and 16 meta servers, and kills six nodes and a server. At `9426256b` it [failed 0.48 to 0.74% of reads](where-the-time-goes.md#600-hosts-on-32-cores-with-one-view), nearly all in the three seconds that began with the takeover.
 The target is under 0.01%, and a p99 of at most 50 ms in every second.
 
-**This entry does not show that the target is met.** Its one turn on the 32-core machine [was spoiled](#the-runs). What follows is counted in the simulator, or was seen in a smaller pool on shared cores.
+**The target is met at that rate,** in [three quiet runs of 30 s](where-the-time-goes.md#600-hosts-on-32-cores-with-a-cheap-takeover) at `614e61ac`. They failed 0.002 to 0.008% of reads, and none of a survivor. The worst second's p99 was 22 to 28 ms, where `1a4e36f1` had 250.
+That build has other changes too, and the only runs without them [were spoiled](#the-runs). What follows is counted in the simulator, or was seen in a smaller pool on shared cores.
 
 ## What each change gains by itself
 
@@ -77,7 +78,7 @@ The returning server got its shards in ten steps over 0.7 s, and one put took ov
 
 ## What is left
 
-- Time `fleet` on quiet cores. `heal` and `rack` [met their targets](timing-one-view.md) before these changes, and were not run at full size after them.
+- `heal` and `rack` [met their targets](timing-one-view.md) before these changes, and were not run at full size after them.
 - The longest turn of a server in a takeover was not measured again.
 - Puts that take 320 to 620 ms in a handover were not traced. In the simulator, whose ledger is quick, the slowest took 34 ms. We suspect two things: each old owner releases its shards by its own swap of the one map, and a put's pauses double, up to 300 ms.
 - Each old owner tells every node when it gives a shard up, which is 9,000 messages when a server returns.

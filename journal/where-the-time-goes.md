@@ -220,3 +220,48 @@ The earlier did worse than in the first table: with seeds 82 and 83 it collapsed
 
 **The collapse is gone, but the target of 0.01% and 50 ms in every second is missed.** No read failed before the faults. Over 99% of the failures came in the three seconds that began with the takeover, 2 s after the kills, and all of the slowest 1% came after the faults.
 In the takeover's first second the servers sent 7,000 to 10,200 maps, which were 34 to 50 MB, and 12 to 29 MB of lookups to the nodes. So the takeover is the bottleneck now: see [the next steps](membership.md#where-it-stands). The full rate was not run again.
+
+## 600 hosts on 32 cores, with a cheap takeover
+
+The command is the same. The later build has [the cheap takeover](cheap-takeovers.md), [resting streams](a-quiet-pool.md), [the servers' turns](the-lookups-tail.md) and [cheaper puts](cheap-puts.md), which were not timed apart here.
+The builds ran in turns on 32 quiet AMD EPYC cores, whose host held processors back for 1 to 4 s a run. No run had a warning, a wrong read, a late call, a failed put or a broken promise. [The figures](../bench/results/time-fleet-614e61ac.txt).
+
+| Seeds 81, 82 and 83 | `1a4e36f1` | `614e61ac` |
+| --- | --- | --- |
+| Failed reads | 0.085%, 0.089%, 0.21% | **0.0032%, 0.0081%, 0.0024%** |
+| Those of survivors, of 750,000 | 564, 640, 1,537 | **0, 0, 0** |
+| A read's p50, ms | 1.6, 1.4, 1.6 | 1.2, 1.2, 1.1 |
+| Its p99, ms | 67, 52, 74 | **10.2, 8.9, 9.3** |
+| The worst second's p99, ms | 250, 250, 250 | **28, 22, 25** |
+| Seconds whose p99 was over 50 ms, of 30 | 3, 3, 2 | 0, 0, 0 |
+| Each second's p99 before the kills, but for the first, ms | 7 to 12 | 5 to 8 |
+| A put's p99, ms | 482, 406, 532 | 91, 62, 79 |
+| 90% of the hosts read well, from the faults, s | 4, 4, 4 | 0, 0, 0 |
+| The pool serves, s | 6.4, 6.4, 6.3 | 5.0, 6.6, 4.0 |
+| A typical hit's lookup, ms | 0.54, 0.49, 0.57 | 0.38, 0.38, 0.35 |
+| The lookup of the slowest 1%, ms | 84, 75, 89 | 9.5, 7.9, 8.7 |
+| Cores: clients | 7.4, 7.3, 7.5 | 7.4, 7.4, 7.3 |
+| Nodes | 8.5, 8.2, 8.5 | 7.6, 7.5, 7.4 |
+| Meta servers | 4.7, 4.5, 4.7 | 3.9, 3.8, 3.8 |
+| etcd | 0.91, 0.93, 0.95 | 0.94, 0.94, 0.89 |
+| Those four, in µs for each read | 861, 836, 863 | 792, 784, 772 |
+| The machine is idle, % | 22, 24, 22 | 28, 28, 29 |
+| Meta servers' messages in the median second, thousands | 115, 114, 114 | 86, 86, 86 |
+| Their most MB in a second | 75, 69, 97 | 42, 41, 32 |
+| Their most questions to the nodes in a second | 29,106, 26,136, 26,730 | 0, 0, 0 |
+| Their most maps in a second | 5,122, 6,799, 9,812 | 1,842, 1,831, 1,788 |
+
+**The target of 0.01% and 50 ms in every second is met, at half of `fleet`'s rate and half its length.** The 18 to 61 reads that still failed were not of survivors, and most were *unavailable*.
+The takeover's second is still the worst. It has 22,000 to 23,000 more heartbeats from the servers than the median second, and 16,000 to 17,000 more reports of uses, probably because it wakes the resting streams.
+The lookup is still the longest phase in 80% of the slowest hits. A read costs over three times the limit of 210 to 240 µs, and the clients' part did not fall.
+
+`1a4e36f1` failed far fewer reads here than `9426256b` did in the table above. Those ran on different machines, so compare only within a table.
+
+**The other loads are no slower.** These are short runs in the same turns, with no failed read.
+
+| | `1a4e36f1` | `614e61ac` |
+| --- | --- | --- |
+| `kestrel --seconds 6 --warm-up 2 --no-faults`: p99, ms | 19.3, 20.6, 20.1 | 19.2, 20.3, 20.0 |
+| Its CPU, s/GB | 24.1, 26.0, 26.0 | 24.1, 26.0, 26.6 |
+| `storm --seconds 3 --rounds 1`: reads a second | 22,730, 21,910, 21,390 | 22,970, 22,930, 22,370 |
+| Its p99, ms | 26.7, 27.3, 27.6 | 26.1, 25.8, 26.0 |
