@@ -50,6 +50,23 @@ A census of a large index also takes more calls of `status` to finish.
 
 So the time is waits for memory, probably the allocator's. Prefetching did halve a pass, from 0.6 µs for each entry.
 
+## Twelve million objects
+
+These are [one run each](../bench/results/large-614e61ac.txt) of `614e61ac`, on 32 quiet AMD EPYC cores. The larger is what the time allowed. It had a third of the usual load, so that the pool would not be overloaded before the kill, and its objects have 256 to 1,024 bytes.
+
+| `many` | `--objects 2000000 --seconds 20` | `--objects 12000000 --seconds 40 --rate 10000` |
+| --- | --- | --- |
+| Objects held | 2,379,911 | 11,991,693 |
+| The meta servers' bytes for each | 558 | 430 |
+| All roles' | 1,968, where `1a4e36f1` had 2,461 in a longer run | 1,037 |
+| Puts a second while filling | 30,590 | 26,700 |
+| Failed reads; puts | 51%; 52%, from the first second | 18%; 16% |
+| The longest outage of puts, s | All of the run | 31 |
+| The host held processors back for, s | 30 | 87, in a run of 738 |
+
+**The objects fit, but the takeover does not end in time.** Until the kill at 10 s, each second's p99 was 8 to 10 ms and no survivor's read failed. From 12 s to the run's end at 40, 560 to 8,200 failed in every second, four fifths of them as *busy*.
+The server returned at 23 s, so this is a takeover and a return together. The nodes took 12.5 cores and the eight servers 6.5. We suspect the inventories, but took no profile, and no earlier build has run at this size. No read was wrong, late or a miss.
+
 ## Not run
 
-`many --objects 30000000`. Its fill alone takes 5 to 14 minutes.
+`many --objects 30000000`. At that rate its fill alone takes 19 minutes.

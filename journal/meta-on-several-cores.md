@@ -27,11 +27,19 @@ The protocol is unchanged, so the simulator has nothing new to run: threads that
 
 ## The figures
 
-**The scaling has not been measured,** since only four busy cores were to be had. On those, two clients got 50,500 lookups a second from one server of four threads, and 44,100 from four servers, in one run of a second. That shows only that threads are no worse than processes.
-Four servers have had [2.65 times the rate of one](../docs/performance.md), with their clients on the same 32 cores. These commands measure it:
+These are [one run each](../bench/results/large-614e61ac.txt) of `614e61ac`, on 32 quiet AMD EPYC cores that the clients share.
+
+| | One thread | Two | Four | Four servers of one thread |
+| --- | --- | --- | --- | --- |
+| Lookups a second, of one server | 133,000 | | 319,700 | 296,800 |
+| Those for each core-second of the servers | 160,600 | | 88,840 | 84,300 |
+| Puts a second while filling, of two servers | 12,700 | 17,360 | 18,440 | |
+
+**Threads scale as processes do, and neither reaches the target of 3.2.** Four give 2.4 times the lookups, and 1.45 times the puts. We did not find what limits either.
+At `cf6c2b8b` four servers had [2.65 times the rate of one](../docs/performance.md), and 102,900 lookups a core-second, in longer turns on another machine. So they may have got slower, which needs runs in turns. The commands were:
 
 ```sh
-rangewell-bench lookups
+rangewell-bench lookups --seconds 2
 rangewell-bench many --metas 2 --meta-threads 4 --objects 250000 --rate 500 --seconds 1 --warm-up 0.5 --no-faults    # and 1 and 2
 ```
 

@@ -2,7 +2,7 @@
 
 **The problem.** With no fault, the slowest 1% of `fleet`'s reads waited [17.6 ms for their lookup](where-the-time-goes.md), although a meta server was only a third busy.
 
-**No figure here is from a quiet machine.** All are from four cores of a busy one, with fewer nodes. A thread's processor time can be trusted there, and its waits only roughly.
+**Only the last section's figures are from a quiet machine.** The others are from four cores of a busy one, with fewer nodes. A thread's processor time can be trusted there, and its waits only roughly.
 
 ## The cause
 
@@ -71,4 +71,7 @@ We found this by a mistake: three pools of 600 nodes at once on 32 cores, in whi
 
 ## Not measured
 
-The full `fleet` with these changes, so the 17.6 ms is explained by a smaller pool and by proportion.
+The full `fleet` with these changes and no fault, so the 17.6 ms is explained by a smaller pool and by proportion.
+[With its faults](where-the-time-goes.md#600-hosts-on-32-cores-with-a-cheap-takeover), and with other changes, the slowest 1% now wait 7.9 to 9.5 ms for their lookup.
+
+The run that broke two promises was repeated once at `614e61ac`, alone on ten quiet cores, and [broke none](../bench/results/large-614e61ac.txt). But it was not overloaded there: no survivor's read failed, and the p99 was 20 ms. So the two are still unexplained.

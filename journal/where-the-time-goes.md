@@ -265,3 +265,22 @@ The lookup is still the longest phase in 80% of the slowest hits. A read costs o
 | Its CPU, s/GB | 24.1, 26.0, 26.0 | 24.1, 26.0, 26.6 |
 | `storm --seconds 3 --rounds 1`: reads a second | 22,730, 21,910, 21,390 | 22,970, 22,930, 22,370 |
 | Its p99, ms | 26.7, 27.3, 27.6 | 26.1, 25.8, 26.0 |
+
+### The full rate, and the other large scenarios
+
+These are [one run each](../bench/results/large-614e61ac.txt) of `614e61ac`. *Before* is [one run of `1a4e36f1`](timing-one-view.md#one-run-of-each-large-scenario), on another machine and with another seed, so small differences mean nothing.
+None had a wrong read, a late call or a broken promise.
+
+| | Before | Now | The host held processors back for, s |
+| --- | --- | --- | --- |
+| `fleet --seconds 30`: failed reads | 36% | **18%**, and the benchmark lagged | 41 |
+| The lookup of its slowest 1% of hits, ms | 205 of 217 | 85 of 122 | |
+| Its cores: clients; nodes; meta servers | 9.1; 11.9; 5.1 | 11.3; 11.7; 4.8 | |
+| `heal`: survivors' failed reads; their worst second's p99 | 0; 18 ms | 0 of 265,512; 17 ms | 1 |
+| `rack`: the same | 0; 44 ms | 5 of 478,644; 51 ms | **126**, which spoils the comparison |
+| `wide --seconds 30`: the same | | 0 of 14,190; 24 ms | 2 |
+| `many --objects 2000000 --seconds 20`: failed reads; puts | 42%; 47%, in 40 s | 51%; 52% | 30 |
+| Its fill, in puts a second | 29,830 | 30,590 | |
+
+**32 cores still cannot carry the full rate.** They were 1.5% idle, and the first seconds failed as many reads as the takeover's. Another 13% of reads were fair misses, and 14% of puts were refused. Six reads missed unfairly by the benchmark's count, and one in `many`. The checker allowed them, and we did not trace them.
+`wide`'s 2,000 nodes served 12.7 s after the first was launched, and 3.0 s after the last. It was 14.0 s before the servers spoke to only 8 nodes a millisecond.
