@@ -213,3 +213,6 @@ Their only thread was the one that unmaps a slab. The simulator now links a func
 So the simulator is no longer run under TSan. The unmapping thread still runs under TSan in the cluster tests, which share memory. The release build's stories moved to the first round, since they have no deadlines.
 
 Precompiling only the libraries' headers took a story from 15.7 s to 12.9, and `puts.cc` from 7.1 to 5.7. A story at `-O0` takes 12.6, so most of its time is in parsing our own headers. Neither is in the build.
+
+One run of `6a4caab1`, with 97% of its compilations cached, took **32:24**, so the aim of 25 is still missed. Its rounds took 10:24, 11:42 and 10:18. The first now ends with the stories under ASan, at 132 core-minutes.
+The run before it failed `test_up_resumes_a_pool_that_has_crashed[sqlite]` under TSan, since one of the stopped pool's ports was in use. Another test's pool may have drawn it meanwhile. That was not proved, and nothing was changed for it.
