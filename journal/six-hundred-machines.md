@@ -235,3 +235,20 @@ The test on separate machines stays failed. `bench/machines/faults_on_one.sh` ha
 
 With 80, no read failed before the cut. Reads failed during it and for 3 s after it, 4,334 of 18,101 in the whole run on hosts that were never cut off. In the 4 s after the servers' power loss, 302 failed, which was not traced. None did afterwards.
 So the 20 s of failures on 487 hosts did not show here. The report is `bench/results/80-hosts-on-one-machine-0f9f62a7.json`, with only the first three of its warnings of a stalled machine.
+
+## The test again, with four cores for each meta server
+
+### The second question
+
+Written before any machine was borrowed.
+
+**Does the p99 stay within 50 ms, through this test's faults, when each host has its own link and processor?** Since the runs above, [takeovers](cheap-takeovers.md) and heals have become far cheaper on one machine.
+But 32 cores carry only 80 capped hosts, or 600 uncapped ones at half the rate, and their links have no delay. So only more machines can say whether the failures above are gone.
+
+This plan was fixed beforehand too:
+
+- No machine is borrowed unless `heal` and `fleet --rate 25000` pass on one.
+- The first cluster is the smallest on which this test failed: [192 hosts and three servers](separate-machines.md#faults-the-checker-failed-on-one-late-put). The second has 600 hosts, or as many as can be had. Each meta server has four cores.
+- Each cluster makes one run without faults and one with them. The faults, their planned times, the seed, the limits and each host's load are as before. A run is repeated only if its load never began, and is then reported too.
+- The answer is yes if the checker passes, and every second's p99 is within 50 ms on the hosts that were never cut off. Steal and a bare echo's p99 go beside each figure, and excuse nothing.
+- Each machine inflicts its part of a fault by its own clock, since faults that were sent as commands came up to 9 s late. The checker gets the times that the machines noted.
