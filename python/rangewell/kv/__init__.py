@@ -1,4 +1,4 @@
-"""Attention state by prompt, on top of the pool's objects and byte ranges. See docs/engines.md.
+"""Attention state by prompt, on top of the pool's objects and byte ranges. See docs/kv.md.
 
     cache = kv.PrefixCache(pool, kv.Layout("llama-3-8b", "bfloat16", 32, 4096, 16))
     prompt = kv.Prompt.from_tokens(tokens, 16)

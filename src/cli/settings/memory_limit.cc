@@ -18,7 +18,7 @@ uint64_t MostThatFits(uint64_t room, uint64_t disks) {
   return (room - std::min<uint64_t>(room, tiers * 32 * kMiB)) / (32 + tiers) * 32;
 }
 
-// With the margins of docs/operations.md, which are for buffers too.
+// With the margins of docs/sizing.md, which are for buffers too.
 uint64_t Advisable(uint64_t room, uint64_t disks) {
   const uint64_t margin = (128 + (disks > 0 ? 32 + 128 + 140 * disks : 0)) * kMiB;
   const uint64_t percent = disks > 0 ? 109 : 105;

@@ -116,7 +116,7 @@ void Vetting::Publish() {
     if (foreign || candidate.diverged) {
       Complain(candidate,
                fmt::format("it {} than most of the members, so it is not used. Stop it, and replace it "
-                           "as docs/operations.md says",
+                           "as docs/etcd.md says",
                            foreign ? "is in another cluster" : "has other contents"));
     }
     candidate.standing->cluster = cluster_;
