@@ -144,7 +144,7 @@ With a million objects on 32 cores, puts were out for 2.6 to 2.8 s after a kill 
 `many_keys.py --objects 120000`, on 8 shared cores, had every shard serving 3.2 s after one of 4 meta servers was killed, and 7.4 s after all were restarted. No key was missing.
 
 **Tombstones** tell an absent node what it has missed. One is logged for each put or remove of a key that such a node may hold, and takes about 40 bytes of the ledger.
-In a pool with [disks](../docs/operations.md#disks-after-a-restart), removes log them even while no node is absent.
+In a pool with [disks](../docs/disks.md#disks-after-a-restart), removes log them even while no node is absent.
 They may fill 30% of etcd's `--quota-backend-bytes`, in equal parts for the shards. With the default of 2 GiB, which SQLite gets too, that is 16 million, or 63,000 for each of 256 shards.
 Past that the oldest go, and a node that has missed those drops the shard when it returns. If every put needs one, as after a takeover with no standby, that takes 107 minutes at 2,500 puts a second, and 9 at 30,000.
 No tombstone is logged once etcd is 90% full, so changes that need one are then refused. These figures follow from the constants in `src/meta/log/tombstones.cc`.

@@ -9,7 +9,7 @@
 | Run each store's whole test in turn | The same miss took from 3.5 to 6.8 s on the plain engine as the machine's load changed, and one target is 3% |
 | Two engines for each store | Eight servers don't suit four cores. An engine whose own cache has been emptied must load as another would: all three stores served the same 33,280 tokens |
 
-**The one run** is in `bench/results/engines.json` and [the manual](../docs/engines.md#measurements). It missed three targets of six, and the two rates that it met were within its noise.
+**The one run** is in `bench/results/engines.json` and [the manual](../docs/engine-results.md#measurements). It missed three targets of six, and the two rates that it met were within its noise.
 An earlier run of three rounds was lost to a bug in printing its report.
 
 - **A hit took 0.78 of Mooncake's time,** against a target of 0.5. In the lost run's log, a match took about 1 ms and a load of 94 MB took 25 ms. So about 210 of our 237 ms are the engine's own work on two cores,

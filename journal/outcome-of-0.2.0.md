@@ -36,7 +36,7 @@ The figures come from `cf6c2b8b`, `0f8670ea` and `f5174630`, and not from one fi
 | `upgrade` | 99.9% kept, away for 5 s | All, 0.24 s | met |
 | `disk` | 0.9 of `fio`; memory's p99 grows by 1.25 | 3.2 GB/s, above a slow run of `fio`; 2.4 | met; **missed** |
 | `chat --disk 10` | 0.9 of an unbounded cache's hits | 0.988, and 0.895 for agents | met, **missed** |
-| [Engines](../docs/engines.md#measurements), on an earlier build | A hit in half a peer's time; a miss costs 3% | 0.78 of Mooncake's; 6% | **missed** |
+| [Engines](../docs/engine-results.md#measurements), on an earlier build | A hit in half a peer's time; a miss costs 3% | 0.78 of Mooncake's; 6% | **missed** |
 | The control plane | Smaller | `src/meta` grew from 7,900 lines to 10,800 | **missed** |
 | [CI](ci.md#what-the-rounds-take) | 20 minutes | See there | **missed** |
 

@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each. alerts_test.yml shows when each fires.
+# docs/monitoring.md says what to do about each. alerts_test.yml shows when each fires.
 groups:
   - name: rangewell
     rules:

@@ -27,7 +27,7 @@ If those two then die, and the ledger forgets them, nobody is left who knows. Ke
 **The fix.** The ledger must not forget, so the member must not vote. `rangewell guard` holds it back until a majority of the others each answer a linearizable read, and so have everything that it may have
 forgotten. With no such majority it waits for all the members. They then start in the order of their logs, which the guards read from etcd's files, until they are just a quorum, so the latest log wins.
 That also starts a new, wiped or restored cluster. A disk that is provably as etcd left it, in the same boot, starts at once, so a majority that only crashed resumes as before.
-`rangewell up` and `deploy/etcd` use it. [docs/operations.md](../../docs/operations.md#etcds-guard) has its use.
+`rangewell up` and `deploy/etcd` use it. [docs/operations.md](../../docs/etcd.md#etcds-guard) has its use.
 
 We weighed letting the member vote after a timeout, which only moves the bug, and asking the meta servers how far the ledger had gone, which fails when they restart too.
 

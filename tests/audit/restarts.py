@@ -14,7 +14,7 @@ scenario("chaos_kept_full", cores=2, seconds=150, custodians=True, memory="24MiB
 
 
 def _roll(pool: Cluster, rng: Random, *flags: str) -> None:
-    """The rolling restart of docs/operations.md, but in any order."""
+    """The rolling restart of docs/upgrading.md, but in any order."""
     for name in rng.sample(pool.metas + pool.nodes, len(pool.metas + pool.nodes)):
         if name in pool.nodes:
             hold(pool.restarted(name, flags=flags, until="/readyz"), rng.choice([0, 1]))

@@ -82,7 +82,7 @@ def start_prometheus(tmp_path):
 def test_each_alert_is_tested_and_explained():
     promtool("check", "config", RULES / "prometheus.yml")
     promtool("test", "rules", RULES / "alerts_test.yml")
-    for rules, page in ("alerts.yml", "operations.md"), ("engine_alerts.yml", "prompts.md"):
+    for rules, page in ("alerts.yml", "monitoring.md"), ("engine_alerts.yml", "prompts.md"):
         for alert in re.findall(r"alert: (\w+)", (RULES / rules).read_text()):
             assert f"alertname: {alert}" in (RULES / "alerts_test.yml").read_text()
             assert alert in (ROOT / "docs" / page).read_text()

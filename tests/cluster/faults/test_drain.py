@@ -125,7 +125,7 @@ def test_a_meta_server_hands_its_shards_over_before_it_ends(start_pool):
 
 
 def test_a_rolling_restart_of_every_process_loses_no_object_and_fails_no_call(start_pool):
-    """The procedure in docs/operations.md, under reads and writes, some of a single replica."""
+    """The procedure in docs/draining.md, under reads and writes, some of a single replica."""
     cluster = start_pool(ledger="etcd", memory="256MiB")
     objects = fill(cluster) | fill(cluster, prefix="single", replicas=1)
     with reading(cluster, objects), writing(cluster) as written:
