@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # faults_on_one.sh HOSTS DIRECTORY: the fault test of a large pool, with a network namespace for each machine.
-# It needs root, and exits with 1 if a promise was broken. The records, logs and report.json go to DIRECTORY.
+# It needs root, and exits with 1 if a promise was broken or the pool was not filled. The records, logs and report.json go to DIRECTORY.
 set -euo pipefail
 usage="usage: faults_on_one.sh HOSTS DIRECTORY, with 10 to 250 hosts"
 hosts=${1:?$usage} out=${2:?$usage}
@@ -101,3 +101,4 @@ wait "${generators[@]}" || true # A share alone cannot be judged.
 rm -f share-$doomed.jsonl
 mapfile -t logs < <(seq -f replicas-%g.log 0 $((hosts - 1)))
 rangewell-bench merge share-*.jsonl --faults faults.jsonl --skew-ms 5 --some-lost --json --replica-logs "${logs[@]}" >report.json
+grep -Eq '"set_up_failures": ?0,' report.json || { echo "the pool was not filled: see failure_causes in report.json" >&2 && exit 1; }

@@ -5,12 +5,12 @@ kit=$(realpath -m "${1:?usage: pack.sh FOLDER}")
 cd "$(dirname "$0")/../.."
 
 mkdir -p "$kit"/{bin,lib,python}
-for program in build/bin/rangewell build/bin/rangewell-bench "$(command -v etcd)"; do
+for program in build/bin/rangewell build/bin/rangewell-bench $(command -v etcd nft ss); do
   strip -o "$kit/bin/${program##*/}" "$program"
 done
 cp -rL build/python/rangewell "$kit/python"
-cp bench/machines/{start.sh,power_cut.py,processors.py,time_table.py,watch.py} "$kit/bin"
-ldd "$kit"/bin/rangewell* "$kit"/python/rangewell/_native*.so | awk '/=> \//{print $3}' | sort -u |
+cp bench/machines/{start.sh,power_cut.py,processors.py,reads.py,time_table.py,one_of_many.py,watch.py} "$kit/bin"
+ldd "$kit"/bin/{rangewell*,nft,ss} "$kit"/python/rangewell/_native*.so | awk '/=> \//{print $3}' | sort -u |
   grep -Ev '/lib(c|m|gcc_s|stdc\+\+)\.so' | xargs cp -L -t "$kit/lib"
 
 cat > "$kit/activate" <<'END'

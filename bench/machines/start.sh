@@ -25,6 +25,8 @@ meta)
   exec rangewell meta --listen "$address:7400" --http "$address:7401" --ledger "etcd:$(each '&:2379')" "$@"
   ;;
 node)
+  # By default, network namespaces of one kernel would be one failure domain.
+  export RANGEWELL_DOMAIN=${RANGEWELL_DOMAIN:-$address}
   exec rangewell node --listen "$address:7410" --http "$address:7411" --pool "$(each '&:7400')" "$@"
   ;;
 *)
