@@ -183,6 +183,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
 | [hostile-peers.md](hostile-peers.md) | Eight holes, and the classes that they belonged to |
 | [documents.md](documents.md) | Turning the documents into a manual, and what a test can check in them |
+| [sorting-the-known-issues.md](sorting-the-known-issues.md) | Which entries are bugs, limits or assumptions, and how the manual was split |
 | [a-stranger-reads.md](a-stranger-reads.md) | What a model that was new to the project misread, and the pages that had missed disks and quotas |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |
 | [bare-debian.md](bare-debian.md) | The wheel with only Python, and trying to break the fixes to disks, quotas and `forget` |

@@ -1,7 +1,5 @@
 # The documents contradict each other
 
-**This bug is open in part.**
-
 **Who found it.** A tester who listed the documents' promises, a model.
 
 **The cause.** Each fact is stated in several places, and only some were kept current.
@@ -21,7 +19,7 @@
 - A dead holder is silent for 10 s, counted from when it is down, which takes 3 s. Promise 6 only forbids an earlier miss.
 - A cancellation waits for the call to end, and a `clear` [now ends with it](abandoned-clear-removes-later-puts.md).
 
-## Still open
+## The last four
 
 | One page says | Another says |
 | --- | --- |
@@ -31,3 +29,12 @@
 | A client that is given two pools stays with its own | It fails if a server that it was given, and had never heard, turns out to be another pool's |
 
 In the first three the product falls short of the stronger statement, and the known issues have the tests. In the last the stronger one would bring back a wrong answer: the pool that answered first may be the wrong one.
+
+**They now agree.** No promise was reworded.
+
+| Subject | Now |
+| --- | --- |
+| Deadlines | The README's summary of the promises is gone. Promise 8 has the 50 ms, and the known issues have the calls that break it |
+| Faults and recovery | The first lines of the guarantees name the assumptions and the known issues. "Recovery" there already named the two cases that need an operator |
+| The status page | The product was fixed, and both pages say that it shows no object without a secret |
+| Two pools | `failures.md` said that such a client stays with its pool. It now says what `Router::given_two_pools` does: the client never goes over, and fails once it has heard both. This is the weaker statement, and the true one |

@@ -20,7 +20,11 @@ DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), ROOT / "depl
 PATH = re.compile(r"[a-z_.][\w.-]*/([\w.*-]+/?)*|[\w-]+\.(h|cc|proto|py|sh|md)")
 # The name of a test in Python, or of one in C++ that is a sentence of at least five words.
 TEST = re.compile(r"test_\w+|(\w+\.)?(A?[A-Z][a-z]+){5,}")
-# These look like the above, but are not the repository's.
+# A short or whole hash. It has a digit and a letter, unlike a word or a number.
+COMMIT = re.compile(r"(?=.*\d)(?=.*[a-f])[0-9a-f]{7,40}")
+# These say with which commit each figure was measured.
+PAGES_OF_FIGURES = {"benchmarks.md", "engine-results.md", "gpu.md", "performance.md", "scaling.md"}
+# These look like paths, but are not the repository's.
 FOREIGN = {
     ".dist-info/licenses/",  # In the wheel.
     "bench/results/gpu.json",  # `make bench-gpu` writes it.
@@ -89,6 +93,11 @@ def missing_sources(document: Path) -> list[str]:
     return files + [name for name in names if TEST.fullmatch(name) and not is_test(name)]
 
 
+def commits(document: Path) -> list[str]:
+    names = (span.content for span in spans(document) if span.type == "code_inline")
+    return [name for name in names if COMMIT.fullmatch(name)]
+
+
 each_document = pytest.mark.parametrize("document", DOCUMENTS, ids=lambda path: str(path.relative_to(ROOT)))
 
 
@@ -102,6 +111,11 @@ def test_named_files_and_tests_exist(document: Path) -> None:
     assert missing_sources(document) == []
 
 
+def test_only_pages_of_figures_name_commits() -> None:
+    named = {page.name: commits(page) for page in DOCUMENTS if page.name not in PAGES_OF_FIGURES}
+    assert {page: found for page, found in named.items() if found} == {}
+
+
 def test_each_kind_of_mistake_is_found(tmp_path: Path) -> None:
     no_test = "test_" + "that_nobody_wrote"  # In two parts, or this file would count as having it.
     (tmp_path / "other.md").write_text("## etcd's `guard`\n\n```sh\n# A comment\n```\n")
@@ -111,7 +125,9 @@ def test_each_kind_of_mistake_is_found(tmp_path: Path) -> None:
         "[good](#top) [good](other.md#etcds-guard) [good](https://x.test) `base/limits` `src/base/`\n\n"
         "| [bad](gone.md) | ![bad](gone.png) |\n| --- | --- |\n"
         "| [bad](#bottom) | [bad](other.md#a-comment) |\n\n"
-        f"`base/limits.cc` `gone/limits` `gone.h` `{no_test}` `test_each_kind_of_mistake_is_found`\n"
+        f"`base/limits.cc` `gone/limits` `gone.h` `{no_test}` `test_each_kind_of_mistake_is_found`\n\n"
+        "`1a2b3c4d` `1048576` `defaced`\n"
     )
     assert broken_links(page) == ["gone.md", "gone.png", "#bottom", "other.md#a-comment"]
     assert missing_sources(page) == ["base/limits.cc", "gone.h", "gone/limits", no_test]
+    assert commits(page) == ["1a2b3c4d"]

@@ -1,4 +1,4 @@
-"""Runs the README's examples as they are written there, and the demo."""
+"""Runs the documents' examples as they are written there, the one in C++, and the demo."""
 
 import re
 import subprocess
@@ -6,9 +6,8 @@ import subprocess
 from local_pool import BUILD, NATIVE_ENVIRONMENT, PROGRAM, ROOT, run_program, run_python
 
 
-def readme_block(language: str) -> str:
-    """The last one in that language."""
-    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / "README.md").read_text(), re.M | re.S)[-1]
+def last_block(page: str, language: str) -> str:
+    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.M | re.S)[-1]
 
 
 def output_of(*command: object, **environment: str) -> str:
@@ -17,7 +16,7 @@ def output_of(*command: object, **environment: str) -> str:
 
 
 def test_shell(tmp_path):
-    script = readme_block("sh").replace("$PWD/build", str(BUILD))
+    script = last_block("README.md", "sh").replace("$PWD/build", str(BUILD))
     try:
         output = output_of("bash", "-ec", script, TMPDIR=str(tmp_path), RANGEWELL_POOL="")
     finally:
@@ -30,22 +29,20 @@ def test_python(tmp_path):
     try:
         assert run_program("up", "--detach", env=environment).returncode == 0
         for _ in range(2):  # The second run finds the first's object.
-            assert run_python(readme_block("python"), **environment) == "same: True\n"
+            assert run_python(last_block("docs/clients.md", "python"), **environment) == "same: True\n"
     finally:
         run_program("down", env=environment)
 
 
 def test_cpp_against_an_installed_copy(shared_pool, tmp_path):
-    prefix, build = tmp_path / "prefix", tmp_path / "build"
-    (tmp_path / "example.cc").write_text(readme_block("cpp"))
-    (tmp_path / "CMakeLists.txt").write_text(readme_block("cmake"))
+    source, prefix, build = ROOT / "examples" / "cpp", tmp_path / "prefix", tmp_path / "build"
     sanitizer_flags = re.search(
         r"^CMAKE_CXX_FLAGS:STRING=(.*)", (BUILD / "CMakeCache.txt").read_text(), re.M
     )[1]
 
     output_of("cmake", "--install", BUILD, "--prefix", prefix)
     output_of(
-        "cmake", "-GNinja", tmp_path, "-B", build, CMAKE_PREFIX_PATH=str(prefix), CXXFLAGS=sanitizer_flags
+        "cmake", "-GNinja", source, "-B", build, CMAKE_PREFIX_PATH=str(prefix), CXXFLAGS=sanitizer_flags
     )
     output_of("cmake", "--build", build)
     assert output_of(build / "example", shared_pool.address) == "only ranges\n"

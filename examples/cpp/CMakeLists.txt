@@ -1,0 +1,5 @@
+cmake_minimum_required(VERSION 3.22)
+project(Example CXX)
+find_package(Rangewell REQUIRED)
+add_executable(example example.cc)
+target_link_libraries(example Rangewell::rangewell)
