@@ -651,6 +651,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
 - [two-pods-on-one-machine.md](bugs/two-pods-on-one-machine.md): Two pods on one machine counted as two failure domains
 - [two-pools-in-one-list.md](bugs/two-pools-in-one-list.md): With another pool's meta server in their list, clients and new nodes went over to it
+- [two-runs-of-the-model.md](bugs/two-runs-of-the-model.md): Two runs of the model revived a removed version, and the product could do both
 - [two-source-addresses.md](bugs/two-source-addresses.md): Removed objects were read again when two servers saw a node at different source addresses
 - [unacceptable-certificate-taken.md](bugs/unacceptable-certificate-taken.md): A server took up a certificate that nobody could accept
 - [unavailable-during-a-slow-remove.md](bugs/unavailable-during-a-slow-remove.md): Reads are unavailable during a remove that is only slow

@@ -63,6 +63,8 @@ To get them, pulse each seat where `AdvanceLog` opens the shard, just after `Gho
   The model has views in each shard, and leases only for synced nodes. Whether the product can do this was not tried.
 - 10032399: a removed version is readable after an operator has kept two nodes of an earlier generation. It was not traced to its end.
 
+Both [were traced later](bugs/two-runs-of-the-model.md), and the product could do both. The model now has that heartbeat.
+
 ## The runs
 
 `rangewell-bench fleet --rate 25000 --seconds 30` ran at `d7411c39`, which had the first four changes and the pace. The machine's host took 1,316, 712 and 205 s of processor time from the three runs, and each was overloaded before the kills.

@@ -84,7 +84,8 @@ void GhostOpens(Meta& m) {
 
 // ---- An operator's word.
 
-// The truth of the confirmation. An operator knows nodes by their seats, and not by their runs.
+// The truth of the confirmation. An operator knows nodes by their seats, and not by their runs. One that has
+// only witnessed an entry has been up, though it has served nothing.
 bool GhostNoOthersServed(const auto& roll, const Mark& newest, Set members) {
   int first = newest.ghost_serial;  // Of its generation.
   while (ghost_entries[first].parent) first = ghost_entries[first].parent;

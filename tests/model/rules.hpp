@@ -33,14 +33,14 @@
   X(Identity) X(Checksum) X(Witness) X(OneWitness) X(MemberWitnesses) X(CheckMarks) X(CheckLateMarks) \
   X(MatchHistory) X(FloorInContains) X(MarkInLabel) X(ServersRemember) X(LaterNodeHalts) X(GenerationIds) \
   X(EarlierHaltsNothing) X(HaltInMap) X(HaltedPolls) X(ForgetOldViews) X(EarlierStayOut) X(NamelessView) \
-  X(CheckpointAtStart) X(AwaitUnnamedDrives) X(ExactState) X(KeptIsNotJudged)
+  X(CheckpointAtStart) X(AwaitUnnamedDrives) X(ExactState) X(KeptIsNotJudged) X(KeptIsUnknown)
 
 // For recover.inc.
 #define RECOVER_RULES(X) \
   X(OnlyIfHalted) X(LookFirst) X(RereadBeforeFence) X(ClaimBeforeFence) X(EveryServer) X(Fence) \
   X(RollAfterFence) X(GuardedMap) X(NumberAboveAll) X(NeedsProof) X(LeaseProves) X(OneHistory) \
   X(ForgottenIsApart) X(EveryMember) X(ViewBefore) X(Confirmation) X(NoNewRuns) X(NoOtherGenerations) \
-  X(AboveFloor) X(NoProofForDrives) X(LatecomersOfThatRoll)
+  X(AboveFloor) X(NoProofForDrives) X(LatecomersOfThatRoll) X(AsksWhoWasUp)
 
 // What the checker assumes or excuses. Leaving one out shows a case that the design does not win.
 #define LIMITS(X) \

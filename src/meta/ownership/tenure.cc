@@ -112,6 +112,11 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
     admitted_.emplace_back(node.id, attachments_[node.id].serial);
   }
   if (report.empty()) return NoteKnown(node.id);
+  // No label vouches for what an operator has kept, so it may have any key until it has been listed.
+  if (report.kept_by_order()) {
+    index_->SetKnown(node.id, false);
+    return services_.feed.NoteKnown(shard(), node.id, false);
+  }
   if (!IsOnlyFromDisk(report)) return;
   // Changes leave tombstones for it, on the roster or not. If its address has been silent for a lease, or
   // the index has listed an earlier run there, what that lacks has been a miss already, and no call need

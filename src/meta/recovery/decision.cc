@@ -106,11 +106,13 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
           "{} is not in the pool's last generation, so only leases prove anything while it answers.\n",
           address);
   }
+  std::set<std::string> down;
+  for (const wire::ServerRoll& server : survey.servers)
+    down.insert(server.nodes_down().begin(), server.nodes_down().end());
+  for (const RolledNode& node : survey.nodes) down.erase(node.address);
+  if (proof.needs_operators_word && !down.empty())
+    text += fmt::format("These other nodes have been up, and are down: {}.\n", fmt::join(down, ", "));
   if (proof.members_missing > 0) {
-    std::set<std::string> down;
-    for (const wire::ServerRoll& server : survey.servers)
-      down.insert(server.nodes_down().begin(), server.nodes_down().end());
-    for (const RolledNode& node : survey.nodes) down.erase(node.address);
     text +=
         fmt::format("{} of the nodes that last served are missing, or have lost their memory{}{}.\n",
                     proof.members_missing, down.empty() ? "" : ". These are down: ", fmt::join(down, ", "));

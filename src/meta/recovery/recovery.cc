@@ -92,9 +92,9 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
         fmt::format("Go on only if the meta servers {} are dead.\n", fmt::join(survey.refusing, ", "));
   if (plan.needs_operators_word)
     plan.text +=
-        "The leases have run out, so go on only if no other nodes have served since these last did, and the "
-        "pool has not been emptied. If you "
-        "cannot be sure, add --leases-only.\n";
+        "The leases have run out, so go on only if no other nodes have served since these last did, or "
+        "have even been up for a moment, and the pool has not been emptied. If you cannot be sure, add "
+        "--leases-only.\n";
   if (plan.halted)
     plan.text +=
         "A new log will begin. Puts and removes resume about 15 s later. No meta server may be given an "

@@ -505,6 +505,44 @@ TEST_P(Unproved, AFullRollProvesNothingWithoutTheOperatorsWord) {
   ExpectStillRemoved();
 }
 
+// It was up for a moment, and stored and served nothing. The others' marks are as if it had never come.
+TEST_P(Unproved, TheOperatorIsAskedAboutAWitnessThatNeverServed) {
+  Begin({.metas = 1, .shards = 1});
+  PutOnASleeper();
+  for (Program& node : sim->nodes()) {
+    if (!node.paused()) sim->Pause(node);
+  }
+  sim->RunFor(5s);
+  Program& newcomer = sim->AddNode();
+  ASSERT_TRUE(Remove("k").ok());
+  sim->Kill(newcomer);
+  sim->ReplaceLedger({});
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  Until([&] { return Halted(); });
+  sim->RunFor(5s);
+
+  Program& tool = sim->StartTool();
+  tool.recovery =
+      std::make_unique<meta::Recovery>(*tool.loops[0], *tool.ledger,
+                                       meta::RecoveryOptions{.pool_id = Pool::kId,
+                                                             .servers = {sim->metas()[0].address},
+                                                             .credentials = sim->CredentialsOf(tool)});
+  std::optional<meta::RecoveryPlan> plan;
+  tool.recovery->Plan(
+      [&](const Result<meta::RecoveryPlan>& made) { plan = made.ok() ? *made : meta::RecoveryPlan(); });
+  Until([&] { return plan.has_value(); });
+  sim->Kill(tool);
+  const meta::RecoveryPlan shown = plan.value_or(meta::RecoveryPlan());
+  EXPECT_TRUE(shown.needs_operators_word) << shown.text;
+  EXPECT_TRUE(shown.text.find("even been up for a moment") != std::string::npos) << shown.text;
+  EXPECT_TRUE(shown.text.find(newcomer.address) != std::string::npos) << shown.text;
+
+  const auto dropped = sim->Recover(meta::RecoveryOptions::kDrop, {}, /*operators_word=*/false);
+  EXPECT_TRUE(dropped.ok() && dropped->unproved.size() == 4);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 0, 30s), kMiss);
+}
+
 TEST_P(Unproved, ADrainOfAHolderSaysWhatIsInItsWay) {
   BeginWithAHolder();
   const Status refused = Drain();

@@ -1,5 +1,6 @@
 // Witnesses show what the ledger has lost. A node that may have missed it stays out whole, until it is told.
 #include "stories/ledger/lost_ledger.h"
+#include "stories/messages.h"
 
 namespace rangewell::sim {
 namespace {
@@ -425,6 +426,30 @@ TEST_P(Witnesses, SoIsADiskThatComesLater) {
   Until([&] { return StaysOutWith(first(), kept); });
   RecoverAndKeep();
   sim->RunFor(5s);
+  EXPECT_TRUE(ServesTheOtherKey());
+}
+
+// No label vouches for that disk, so nothing but its inventory tells the owner which keys need a tombstone.
+TEST_P(Witnesses, ARemoveWhileAKeptDiskIsBeingListedIsNotUndone) {
+  BeginWithAStoppedNode(1);
+  for (int i = 0; i < 3; ++i) sim->AddNode();
+  sim->RunFor(20s);
+  sim->ReplaceLedger({});
+  Recover();
+  sim->RunFor(30s);
+  ASSERT_TRUE(sim->Forget("absent").ok());
+  sim->RunFor(60s);  // For a checkpoint, after which a key that is not in the index needs no tombstone.
+  sim->Start(first());
+  Until([&] { return StaysOutWith(first(), kept); });
+  sim->RunFor(5s);
+
+  Slow(first().id(), sim->metas()[0].id(), 400ms);
+  const uint64_t inventories = Messages("inventory");
+  RecoverAndKeep();
+  Until([&] { return Messages("inventory") > inventories; });
+  ASSERT_TRUE(Remove("removed").ok());
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("removed"), kMiss);
   EXPECT_TRUE(ServesTheOtherKey());
 }
 
