@@ -72,6 +72,12 @@ The four new rows narrow what the guarantees cover on paper. Each was a known is
 | Nodes that start together send their heartbeats together | Reading. It was measured at `cf6c2b8b`, where the interval was fixed. Since `08980aff` the first heartbeat comes at a random time in half a second, and each later one has jitter. It was not measured again |
 | The documents contradict each other | [They no longer do](bugs/documents-contradict-each-other.md#the-last-four) |
 
+## Changed since the sorting
+
+| Entry | Became |
+| --- | --- |
+| A remove whose only witness never served | [Traced](bugs/two-runs-of-the-model.md). `recover` now asks the operator about that node, so it falls under the existing assumption on what an operator confirms. The model's other run leaves a new bug: a remove just after `--keep-unproved` |
+
 ## The rest of the manual
 
 `operations.md` had 8,500 words, `engines.md` 6,700 and `guarantees.md` 5,200. A script split them and moved every link, and the text was edited only afterwards, so that the two steps can be checked apart.
