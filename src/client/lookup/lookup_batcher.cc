@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kShortestHedge = 20ms;
 constexpr Duration kLongestHedge = 150ms;
+constexpr Duration kSlownessLasts = 1s;
 constexpr size_t kBatchesKept = 8;
 
 // Stands in for what a server did not answer, or answered with something else. Unless denied, it says RETRY.
@@ -45,6 +46,7 @@ void LookupBatcher::Flush() {
                      done = std::exchange(batch.done, {})](wire::Message* answer) {
       bool whole =
           answer != nullptr && answer->placements().placements_size() == static_cast<int>(done.size());
+      if (loop_.Now() - sent >= kLongestHedge) NoteSlow(server);
       if (whole && loop_.Now() - sent < HedgeDelay()) hedges_.Earn();
       if (whole) usual_wait_ += (std::min(loop_.Now() - sent, kLongestHedge) - usual_wait_) / 16;
       for (size_t i = 0; i < done.size(); ++i) {
@@ -63,13 +65,22 @@ void LookupBatcher::Flush() {
   batches_.resize(std::min(batches_.size(), kBatchesKept));
 }
 
+void LookupBatcher::NoteSlow(const wire::Caller& server) {
+  if (std::exchange(last_slow_, &server) != &server) two_were_slow_ = one_was_slow_;
+  one_was_slow_ = loop_.Now();
+}
+
+bool LookupBatcher::ServersOverloaded(Time now) const { return now < two_were_slow_.load() + kSlownessLasts; }
+
 Duration LookupBatcher::HedgeDelay() const {
   return std::clamp(3 * usual_wait_, kShortestHedge, kLongestHedge);
 }
 
 // One payment covers all the lookups that meet the same silence, so a server's fault costs a single hedge.
+// A long silence needs none, unless it is usual: each such hedge would then make more lookups that late.
 Time LookupBatcher::PayForHedge(const wire::Caller& owner, Time asked) {
-  const Time free_from = std::min(asked, owner.silent_since()) + kLongestHedge;
+  const Time free_from =
+      std::min(asked, owner.silent_since()) + (ServersOverloaded(loop_.Now()) ? kTimeout : kLongestHedge);
   if (loop_.Now() >= free_from) return loop_.Now();
   Time& paid = paid_silences_.try_emplace(&owner, kLongAgo).first->second;
   if (paid != owner.silent_since() && !hedges_.Spend()) return free_from;

@@ -1,6 +1,7 @@
 // Makes the lookups for one server that arise in one turn of the loop travel together.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/hedge_budget.h"
@@ -33,6 +34,10 @@ class LookupBatcher {
   // is now if that can be paid for.
   Time PayForHedge(const wire::Caller& owner, Time asked);
 
+  // Whether two servers have lately been very slow, which one server's fault cannot explain. Safe to call
+  // from any thread. See journal/slow-lookups.md.
+  bool ServersOverloaded(Time now) const;
+
  private:
   struct Batch {
     wire::Caller* server = nullptr;
@@ -41,6 +46,7 @@ class LookupBatcher {
   };
 
   void Flush();
+  void NoteSlow(const wire::Caller& server);
 
   io::Loop& loop_;
   Router& router_;
@@ -52,6 +58,9 @@ class LookupBatcher {
   Duration usual_wait_{};
   HedgeBudget hedges_;
   std::map<const wire::Caller*, Time> paid_silences_;  // When each began.
+  const wire::Caller* last_slow_ = nullptr;
+  Time one_was_slow_ = kLongAgo;
+  std::atomic<Time> two_were_slow_ = kLongAgo;
   std::unique_ptr<io::Timer> timer_;
 };
 

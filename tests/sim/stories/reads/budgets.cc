@@ -44,6 +44,25 @@ class Budgets : public Story {
     maps_fetched_ = Messages("get_map") - maps;
   }
 
+  // Both servers stand still for 240 ms at a time, as if they seldom had a processor. Each time, client 1
+  // looks up an absent key at each. Gives the lookups that it sent.
+  uint64_t LookUpThroughAShortage(int times) {
+    Program &one = Owner("k"), &other = Standby("k");
+    std::string others_key = "absent";
+    while (&Owner(others_key) != &other) others_key += "+";
+    const uint64_t before = Client(1).client->counters().lookups;
+    for (int i = 0; i < times; ++i, sim->RunFor(20ms)) {
+      sim->Pause(one), sim->Pause(other);
+      const Call& first = sim->Read(1, {{"k", {{0, 8}}}}, 1s);
+      const Call& second = sim->Read(1, {{others_key, {{0, 8}}}}, 1s);
+      sim->RunFor(240ms);
+      sim->Resume(one), sim->Resume(other);
+      EXPECT_CODE(sim->Await(first), kMiss);
+      EXPECT_CODE(sim->Await(second), kMiss);
+    }
+    return Client(1).client->counters().lookups - before;
+  }
+
   int64_t lookups_at_nodes_ = 0;  // At least, since a message to a meta server may have several keys.
   uint64_t lookups_to_the_dead_ = 0;
   uint64_t maps_fetched_ = 0;
@@ -70,6 +89,21 @@ TEST_P(Budgets, ALookupGoesRoundASilentOwnerEvenWithNoHedgeToSpare) {
   Begin({.shards = 1});
   Put("k");
   LookUpThroughHiccups(101);
+  sim->Pause(Owner("k"));
+  EXPECT_CODE(Read("k", 1, 200ms), kOk);
+}
+
+TEST_P(Budgets, ButFewAreHedgedWhileAllServersAreThatSlow) {
+  Begin({.metas = 2, .shards = 16});
+  LookUpThroughAShortage(10);  // This spends the hedges that it had saved.
+  EXPECT_LE(LookUpThroughAShortage(100), 200u + 200 / 20);
+}
+
+TEST_P(Budgets, AndALookupGoesRoundASilentOwnerAgainOnceTheyAreNot) {
+  Begin({.metas = 2, .shards = 16});
+  LookUpThroughAShortage(10);
+  Put("k");
+  sim->RunFor(1s);
   sim->Pause(Owner("k"));
   EXPECT_CODE(Read("k", 1, 200ms), kOk);
 }
