@@ -193,8 +193,10 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
   IoThread& io_thread = context_->IdlestIoThread();
   // Of a chain of objects, the last is the likeliest to be new.
   const bool placed = plans->empty() || context_->resolver.cache().Peek(plans->back().key) != nullptr;
-  const auto ticket =
-      io_thread.full() ? std::nullopt : context_->admission.Admit(bytes, options.timeout, began, placed);
+  const bool behind_others = !placed && context_->resolver.ServersOverloaded(began);
+  const auto ticket = io_thread.full()
+                          ? std::nullopt
+                          : context_->admission.Admit(bytes, options.timeout, began, placed, behind_others);
   if (!ticket) {
     Status refusal = Overloaded("reads");
     CountRead(context_->tallies, refusal);

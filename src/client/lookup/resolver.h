@@ -41,6 +41,7 @@ class Resolver {
   // Has the placements cached, or on their way, by the time that they are asked for.
   void Prefetch(std::vector<std::string> keys, bool fail_fast);
   PlacementCache& cache() { return cache_; }
+  bool ServersOverloaded(Time now) const { return batcher_.ServersOverloaded(now); }
 
   // Asks the owner for a further source of a hot object. `done` is given a placement of the same version, or
   // null, on `reply_on`. Asking while another has just asked costs nothing.

@@ -263,6 +263,31 @@ TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
   EXPECT_LT(longest_wait, 60ms);
 }
 
+// By their waits alone, these reads could be those of a distant pool.
+TEST(Admission, OneReadAtATimeJoinsTheQueuesOfOverloadedMetaServers) {
+  Admission admission;
+  Time now;
+  std::deque<Admission::Ticket> waiting;
+  size_t most_waiting = 0;
+  int served = 0, refused_afterwards = 0;
+  for (int ms = 0; ms < 10'000; ++ms, now += 1ms) {
+    const bool overloaded = ms < 7000;
+    while (!waiting.empty() && now - waiting.front().issued >= (overloaded ? 200ms : 30ms)) {
+      admission.Finished(waiting.front(), /*served=*/true, now);
+      waiting.pop_front();
+      served += overloaded ? 1 : 0;
+    }
+    if (ms % 20 != 0) continue;
+    const auto ticket = admission.Admit(40 * kKiB, 250ms, now, /*placed=*/false, overloaded);
+    if (ticket) waiting.push_back(*ticket);
+    if (!ticket && ms > 8000) ++refused_afterwards;
+    if (overloaded && ms > 4000) most_waiting = std::max(most_waiting, waiting.size());
+  }
+  EXPECT_EQ(most_waiting, 1u);
+  EXPECT_GE(served, 30);
+  EXPECT_EQ(refused_afterwards, 0);
+}
+
 // Reads of a distant pool take a good part of their timeout, however few or many there are.
 TEST(Admission, ADistantPoolIsUsedFullyAgainAfterAStall) {
   Admission admission;
