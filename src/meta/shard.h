@@ -119,8 +119,9 @@ class Shard {
   Puts puts_{catalog_, retirements_, reconciler_};
   Relays relays_{catalog_};
   ObjectCalls object_calls_{catalog_};
+  PinMender pins_{catalog_, object_calls_};
   Moves moves_{catalog_, reconciler_};
-  NodeReports reports_{catalog_, reconciler_, puts_};
+  NodeReports reports_{catalog_, reconciler_, puts_, pins_};
   Lifetime lifetime_;
 };
 

@@ -96,6 +96,7 @@ Entry& Catalog::Begin(const std::string& key, const Version& version) {
 void Catalog::Erase(Entry& entry) {
   ++services_.stats.retirements;
   fates_.NoteErased(entry);
+  known_pins_.erase(entry.serial);
   tenure_.checkpoints().NoteDrop(entry.key);
   services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
   for (const Copy& copy : entry.copies) {

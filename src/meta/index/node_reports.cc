@@ -89,6 +89,7 @@ void NodeReports::CountAsHeld(Entry& entry, NodeId node, const wire::Inventory::
     if (keeper != nullptr && StableHash(keeper->address()) == item.keeper()) copy.keeper = keeper->id;
   }
   copy.set_size = std::max(copy.set_size, static_cast<uint8_t>(item.replica_set_size()));
+  pins_.TakeListing(entry, node, wire::FromPinMillis(item.pinned_ms()));
   // It must know that it has been replaced before its inventory ends, or it would count against a quota.
   const Incarnation holder = catalog_.services().roster[node].incarnation();
   if (std::ranges::count(item.replica_set(), holder) > std::ranges::count(entry.replica_set, holder))

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "meta/index/catalog.h"
+#include "meta/index/pin_mender.h"
 #include "meta/index/puts.h"
 #include "meta/repair/reconciler.h"
 
@@ -12,8 +13,8 @@ namespace rangewell::meta {
 
 class NodeReports {
  public:
-  NodeReports(Catalog& catalog, Reconciler& reconciler, Puts& puts)
-      : catalog_(catalog), reconciler_(reconciler), puts_(puts) {}
+  NodeReports(Catalog& catalog, Reconciler& reconciler, Puts& puts, PinMender& pins)
+      : catalog_(catalog), reconciler_(reconciler), puts_(puts), pins_(pins) {}
 
   // The items of an inventory take effect as they arrive, and losses may come between them.
   void TakeItem(NodeId node, const wire::Inventory::Item& item);
@@ -46,6 +47,7 @@ class NodeReports {
   Catalog& catalog_;
   Reconciler& reconciler_;
   Puts& puts_;
+  PinMender& pins_;
   std::map<NodeId, Failures> failures_;
 };
 

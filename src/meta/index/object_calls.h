@@ -1,5 +1,5 @@
-// The owner's part in explaining, pinning and prefetching an object: it asks or tells the holders, and keeps
-// nothing. A pin is its holders' own state, so no takeover can lose one. See journal/pins.md.
+// The owner's part in explaining, pinning and prefetching an object: it asks or tells the holders. A pin is
+// their own state, so no takeover can lose one. See journal/pins.md.
 #pragma once
 
 #include "meta/index/catalog.h"

@@ -103,6 +103,67 @@ TEST_P(Pinning, ADrainHandsItToAHolderThatWasAway) {
   EXPECT_GE(InMemory("k"), 1);
 }
 
+// With the later seeds the owner that knew of the pin is gone by then.
+TEST_P(Pinning, AHolderThatWasAwayGetsItWhenItReturns) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  Program &away = sim->nodes()[0], &other = sim->nodes()[1];
+  MakeAbsent(away);
+  EXPECT_CODE(Pin("k"), kOk);
+  if (GetParam() > 2) sim->Pause(other), RestartMetas();
+  sim->Resume(away);
+  sim->RunFor(5s);
+  if (GetParam() > 2) sim->Resume(other), sim->RunFor(5s);
+  sim->Kill(other);
+  sim->RunFor(15s);
+  Flood();
+  EXPECT_EQ(InMemory("k"), 1);
+}
+
+TEST_P(Pinning, AndLosesOneThatWasEndedMeanwhile) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  EXPECT_CODE(Pin("k"), kOk);
+  MakeAbsent(sim->nodes()[0]);
+  if (GetParam() > 2) RestartMetas(), sim->RunFor(20s);
+  EXPECT_CODE(Pin("k", 0s), kOk);
+  sim->Resume(sim->nodes()[0]);
+  sim->RunFor(5s);
+  for (const Program& node : sim->nodes()) EXPECT_EQ(node.node->stats().pinned_bytes, 0);
+  EXPECT_CODE(Pin("k"), kOk);
+  RestartMetas();
+  sim->RunFor(20s);
+  for (const Program& node : sim->nodes()) EXPECT_GT(node.node->stats().pinned_bytes, 0);
+}
+
+// Odd seeds have a single replica.
+TEST_P(Pinning, ItOutlastsACrashOfEveryHolderInTurnIfTheirDisksHaveTheObject) {
+  const int nodes = 2 - GetParam() % 2;
+  Begin({.nodes = nodes, .replicas = static_cast<uint32_t>(nodes), .node_memory = kMemory, .drives = 1});
+  for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
+  Put("k", nodes);
+  for (int i = 0; InMemory("k") > 0; ++i) Put(std::to_string(i));
+  EXPECT_CODE(Pin("k"), kOk);
+  RestartMetas();
+  sim->RunFor(20s);
+  for (Program& node : sim->nodes()) Restart(node), sim->RunFor(30s);
+  Flood();
+  EXPECT_EQ(InMemory("k"), nodes);
+}
+
+// A known issue. Nothing tells the new owner which of the two holders has missed a call.
+TEST_P(Pinning, ButAnEndedOneStillReturnsIfItsShardChangesHandsWhileAHolderIsAway) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  EXPECT_CODE(Pin("k"), kOk);
+  MakeAbsent(sim->nodes()[0]);
+  EXPECT_CODE(Pin("k", 0s), kOk);
+  RestartMetas();
+  sim->Resume(sim->nodes()[0]);
+  sim->RunFor(20s);
+  for (const Program& node : sim->nodes()) EXPECT_GT(node.node->stats().pinned_bytes, 0);
+}
+
 TEST_P(Pinning, ARefusalLeavesNoHolderPinned) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
   int pinned = 0;
