@@ -297,6 +297,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [engine-tests-reused-a-closing-connection.md](bugs/engine-tests-reused-a-closing-connection.md): An engine's test failed by chance with "connection reset"
 - [epoch-used-again-after-a-wipe.md](bugs/epoch-used-again-after-a-wipe.md): A wipe brought an epoch back, and a remove was undone
 - [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
+- [evicted-and-called-lost.md](bugs/evicted-and-called-lost.md): A miss blamed a node that had evicted the object
 - [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
 - [evicted-in-mid-read.md](bugs/evicted-in-mid-read.md): Objects are evicted in the middle of their reads, beside an idle one
 - [evicted-in-the-log-but-served.md](bugs/evicted-in-the-log-but-served.md): The replica log said "evicted" of replicas that stayed

@@ -18,7 +18,26 @@ Three races were left, and each has one rule:
 - A holder that was away has no pin, and a drain would count it. So a pinned replica does not vacate until another holder's pin is as long. Its owner passes that on, with 2 s added, since two drifting clocks could otherwise chase each other for ever.
 - One holder may refuse after another has agreed. The owner takes that pin back, and lets one call at a time pin a key.
 
-The cost is that a holder which was away, or has crashed, lacks the pin. Spreading pins through inventories would mend that, but would also bring back ones that had been ended.
+The cost was that a holder which was away, or had crashed, lacked the pin. Restarting a pool's nodes in turn, with disks and no custodian, so ended every pin.
+
+## Mending a holder
+
+An owner now notes each pin that it acknowledges, and inventories list what is left of each. **When a holder differs from what its owner knows, the owner makes the call again.**
+That is the client's own call, so the budgets, the one call at a time and the wait for a disk all apply unchanged. A shard repeats 64 calls a second at most.
+
+| Option | Verdict |
+| --- | --- |
+| The owner remembers only its own calls | It needs no new field, but a pin lasts up to 30 days and an upgrade restarts the servers before the nodes. So it would fail in the commonest case |
+| Send a bare order as the item arrives | A node fetches nothing for a shard that it does not serve yet, so a replica from a disk would be pinned there and stay there |
+| Write pins to the disks | It changes a stored format, and helps no holder that was only away |
+| Give each pin and each end a stamp, and let the later win | It is the complete answer. But each holder must then remember ends too, also in kept memory |
+| **The longest pin wins, unless this owner has ended one** | Chosen |
+
+Three stories cover a holder that was away for the pin, one that was away for its end, and crashes of every holder in turn. With the comparison switched off, each failed on all 4 seeds.
+
+**What is left.** If a pin is ended while a holder is away, and the shard changes hands before that returns, the new owner believes the holder. The pin then comes back on all holders, where it used to stay on that one.
+That costs memory within the budget, and no object, and ending it again mends it. `ButAnEndedOneStillReturnsIfItsShardChangesHandsWhileAHolderIsAway` shows it.
+A pin is lost if its owner and all its holders crash together. The note is not in the model, which has no pins. Its cost in a takeover among many pinned objects was not measured.
 
 ## Keeping it
 

@@ -42,6 +42,7 @@ A dump of each victim's neighbours showed counts of 1.2 to 2.9 for objects that 
 ## Still open
 
 [Readers now say when they have ended](evicted-in-mid-read.md), which has replaced the guess about paused reads. A node whose other replicas are all being read still evicts the new object, as promise 15 demands.
+We looked again, and left it: the only other victim is an object that is being read, so no small change closes it without breaking that promise.
 
 ## Ahead of objects whose reads had stopped
 

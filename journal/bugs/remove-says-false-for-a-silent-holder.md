@@ -34,5 +34,6 @@ The price is that the first remove of a dead node's object says *true*, until th
 ## What is left
 
 - A node reports a held drive's replicas as lost, like damaged ones, and its inventories leave them out. So the owner forgets them. Marking them as away would last only until the node's next inventory, and was not built. `ARemoveStillSaysFalseOfWhatOnlyAHeldOneHas` shows it.
+  We looked again, and left it. The receipts know of such a replica, but only by hashes and only while they have room, and the remove ends the object either way.
 - By reading: an owner frees the entries that only absent nodes hold, once those are over 4,096 and over half of the shard's. It is then like a cold one.
 - By reading: a put that is aborted leaves an entry that names an absent holder, but not the old version's expiry. A remove then says *true*, though that version may have expired.

@@ -44,9 +44,12 @@ wire::Fate Fates::Judge(const Entry& entry) const {
     const Copy* copy = entry.CopyOn(node->id);
     if (copy != nullptr && copy->reported_gone) return copy->failed;
     if (copy != nullptr && copy->state == Copy::kAway) return true;
+    const Places::Place place = catalog_.tenure().places().PlaceOf(node->id);
+    // The index would have its copy as away, if it had left with one.
+    if (copy == nullptr && place != Places::kStranger && catalog_.tenure().index()->Knows(node->id))
+      return false;
     // A stream that has only just broken is no failure.
-    return !node->up() &&
-           (node->succeeded() || catalog_.tenure().places().PlaceOf(node->id) != Places::kMember);
+    return !node->up() && (node->succeeded() || place != Places::kMember);
   };
   return std::ranges::any_of(entry.replica_set, failed) ? wire::NODE_LOST : wire::FATE_UNKNOWN;
 }

@@ -60,6 +60,30 @@ TEST_P(Explaining, AnOwnerDoesNotGoByWhatItKnewInAnEarlierTenure) {
   EXPECT_NE(Read("k").status.miss_reason(), kRemoved);
 }
 
+// The replica set still names that node, since the owner changes none during a commit.
+TEST_P(Explaining, ANodeThatEvictedDuringTheCommitAndThenLeftDidNotLoseIt) {
+  Begin({.nodes = 2, .shards = 1});
+  sim->Put(0, "k", kSize);
+  Program& late = UntilHalfCommitted("k");
+  Program& leaver = NodeOtherThan(late);
+  const Version version = Latest("k").version;
+  sim->Pause(late);
+  sim->Kill(Client(0));
+  ASSERT_TRUE(leaver.node->store().GiveUp(version));
+  sim->RunFor(100ms);
+  sim->StopToRestart(leaver);
+  sim->RunFor(100ms);
+  sim->Resume(late);
+  Until([&] { return late.Holds(version); });
+  ASSERT_TRUE(late.node->store().GiveUp(version));
+  sim->RunFor(2s);
+
+  const Call& read = Read("k", 1);
+  EXPECT_CODE(read, kMiss);
+  EXPECT_NE(read.status.miss_reason(), kNodeLost);
+  sim->Start(Client(0));
+}
+
 TEST_P(Explaining, OnlySoManyAreRemembered) {
   Begin({.shards = 1});
   Put("k");
