@@ -77,6 +77,7 @@ The four new rows narrow what the guarantees cover on paper. Each was a known is
 | Entry | Became |
 | --- | --- |
 | A remove whose only witness never served | [Traced](bugs/two-runs-of-the-model.md). `recover` now asks the operator about that node, so it falls under the existing assumption on what an operator confirms. The model's other run leaves a new bug: a remove just after `--keep-unproved` |
+| A pin that a holder missed | [Fixed](pins.md#mending-a-holder). An ended pin that returns stays a bug. That a pin is kept only in memory is now a limit, like the objects' own lack of durability |
 
 ## The rest of the manual
 
