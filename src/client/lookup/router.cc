@@ -18,6 +18,7 @@ constexpr Duration kCallTimeout = 1s;
 // A commit that is given up leaves its put in doubt. So it is waited for longer, while its owner shows that
 // it is alive and still the owner.
 constexpr Duration kCommitTimeout = 5s;
+constexpr Duration kMinTimeBetweenOwnerChecks = 100ms;
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kLongestWaitForAName = 2s;  // It may have other servers than the one that is silent.
 constexpr Duration kKeepInTouchEvery = 50s;    // A server closes a connection that is idle for 120 s.
@@ -176,20 +177,32 @@ void Router::CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message
   WatchOwner(commit);
 }
 
+// If each commit fetched a map of its own, a slow server would get the more work the slower it was.
 void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
-  auto answered = [this, weak = std::weak_ptr(commit)](wire::Message* answer) {
-    const auto commit = weak.lock();
-    if (!commit || !commit->done) return;
-    if (answer != nullptr && SamePool(answer->map(), map_) && !answer->unconfirmed()) {
-      Adopt(*answer);
-      if (RouteFor(commit->key_hash).owner == &commit->server) return WatchOwner(commit);
-    }
-    commit->Finish(nullptr);
-  };
-  commit->timer->Set(loop_.Now() + kCallTimeout / 2, [this, &server = commit->server, answered] {
-    wire::Message call = MapCall(server);
-    server.Call(call, kCallTimeout / 2, answered);
+  commit->timer->Set(loop_.Now() + kCallTimeout / 2, [this, &server = commit->server,
+                                                      weak = std::weak_ptr(commit)] {
+    Overdue& overdue = overdue_[&server];
+    overdue.commits.push_back(weak);
+    if (!overdue.timer) overdue.timer = loop_.NewTimer();
+    if (overdue.commits.size() == 1)
+      overdue.timer->Set(std::max(loop_.Now(), overdue.next_check), [this, &server] { CheckOwner(server); });
   });
+}
+
+void Router::CheckOwner(wire::Caller& server) {
+  Overdue& overdue = overdue_[&server];
+  overdue.next_check = loop_.Now() + kMinTimeBetweenOwnerChecks;
+  auto answered = [this, &server, commits = std::exchange(overdue.commits, {})](wire::Message* answer) {
+    const bool confirmed = answer != nullptr && SamePool(answer->map(), map_) && !answer->unconfirmed();
+    if (confirmed) Adopt(*answer);
+    for (const std::weak_ptr<Commit>& weak : commits) {
+      const auto commit = weak.lock();
+      if (!commit || !commit->done) continue;
+      confirmed&& RouteFor(commit->key_hash).owner == &server ? WatchOwner(commit) : commit->Finish(nullptr);
+    }
+  };
+  wire::Message call = MapCall(server);
+  server.Call(call, kCallTimeout / 2, std::move(answered));
 }
 
 void Router::Unheard(std::string reason, const Answered& done) {

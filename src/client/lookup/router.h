@@ -74,6 +74,12 @@ class Router {
 
  private:
   struct Commit;
+  // Commits that wait for the next check that their server is alive and still their owner.
+  struct Overdue {
+    std::vector<std::weak_ptr<Commit>> commits;
+    Time next_check = kLongAgo;
+    std::unique_ptr<io::Timer> timer;
+  };
 
   bool MayDial(const wire::Caller& server);
   void NoteSameMap(const wire::Caller& server);
@@ -82,6 +88,7 @@ class Router {
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
   void CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message& call, wire::Caller::Done done);
   void WatchOwner(const std::shared_ptr<Commit>& commit);
+  void CheckOwner(wire::Caller& server);
   void NoteFormerMember(const std::string& address);
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   void ChangePool(wire::Message& other, io::Callback done);
@@ -122,6 +129,7 @@ class Router {
   std::map<const wire::Caller*, Time> next_dial_;
   std::unique_ptr<io::Timer> in_touch_timer_ = loop_.NewTimer();
   std::map<const wire::Caller*, Time> next_probe_;  // Of whether they can be reached again.
+  std::map<const wire::Caller*, Overdue> overdue_;
   Time outsiders_asked_ = kLongAgo;
   size_t next_server_ = 0;
   Time asked_all_ = kLongAgo;

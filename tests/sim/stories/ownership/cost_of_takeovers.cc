@@ -85,6 +85,23 @@ TEST_P(CostOfTakeovers, AClientIsSentAFewMapsHoweverManyServersThereAre) {
   }
 }
 
+// An heir is slow while it takes inventories, and each map would slow it further.
+TEST_P(CostOfTakeovers, CommitsThatWaitForASlowOwnerShareTheirMaps) {
+  constexpr int kPuts = 200;
+  Begin({.shards = 1});
+  Put("first");
+  for (const Program& node : sim->nodes()) Slow(node.id(), Owner("first").id(), 700ms);
+  const uint64_t before = Messages("map");
+  std::vector<const Call*> puts;
+  for (int i = 0; i < kPuts; ++i, sim->RunFor(1ms)) puts.push_back(&sim->Put(0, std::to_string(i), 100, 30s));
+  sim->AwaitCalls();
+  for (const Call* put : puts) {
+    EXPECT_CODE(*put, kOk);
+    EXPECT_GT(put->end - put->start, 1s);
+  }
+  EXPECT_LT(Messages("map") - before, kPuts / 10);
+}
+
 // The heir attaches it, and hears its report. It asks for the inventory, gets that, and syncs the node. The
 // rest is the news of the members, and the witnesses.
 TEST_P(CostOfTakeovers, ANodeAndAnHeirExchangeAFewMessagesHoweverManyShardsMove) {
