@@ -27,10 +27,11 @@ class InventoryPacer {
   };
   struct Sending {
     NodeId node = 0;
-    Time given_up_at;
+    int ticks_left = 0;
   };
 
   void AnswerNext();
+  void Tick();
 
   io::Loop& loop_;
   Roster& roster_;
