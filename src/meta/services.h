@@ -47,7 +47,7 @@ struct Services {
   ScanTurns tombstone_scans{};
   RepairQueue repairs{loop};
   // All the work that can pile up shares this, so that a lookup waits for one slice of each kind.
-  enum Work : uint8_t { kPasses, kNodeStreams };
+  enum Work : uint8_t { kPasses, kNodeStreams, kPacking };
   wire::FairQueue background{loop, /*slice=*/250us};
 };
 

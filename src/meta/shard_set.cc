@@ -43,20 +43,21 @@ ShardSet::ShardSet(io::Loop& loop, const Config& config, ledger::Ledger& ledger,
                    Roster& roster, Grants& grants, Stats& stats, std::function<void(NodeId)> heartbeat_soon)
     : loop_(loop),
       membership_(membership),
-      services_{loop,
-                config.credentials,
-                ledger,
-                membership,
-                roster,
-                grants,
-                stats,
-                std::move(heartbeat_soon),
-                Feed(loop, roster,
-                     [this](uint32_t index) {
-                       if (Shard* shard = Find(index)) shard->tenure().AdvanceSoon();
-                     }),
-                std::make_shared<OpenEntries>(loop, config.open_entries),
-                Reuse(loop, [this] { return RoomInObjects(); })},
+      services_{
+          loop,
+          config.credentials,
+          ledger,
+          membership,
+          roster,
+          grants,
+          stats,
+          std::move(heartbeat_soon),
+          Feed(loop, roster,
+               [this](uint32_t index) {
+                 if (Shard* shard = Find(index)) shard->tenure().AdvanceSoon();
+               }),
+          std::make_shared<OpenEntries>(loop, config.open_entries, services_.background, Services::kPacking),
+          Reuse(loop, [this] { return RoomInObjects(); })},
       start_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()) {}
 

@@ -15,13 +15,15 @@ void OpenEntries::NoteUse(OpenEntry& entry) {
   Forget(entry);
   by_use_.push_back(entry);
   if (by_use_.size() <= most_ || timer_->pending()) return;
-  timer_->Set(loop_.Now() + kPackEvery, [this] {
-    while (by_use_.size() > most_) {
-      const OpenEntry& oldest = by_use_.front();
-      by_use_.pop_front();
-      oldest.index->Pack(oldest);
-    }
-  });
+  timer_->Set(loop_.Now() + kPackEvery, [this] { turns_.Run(tenant_, [this] { PackOldest(); }); });
+}
+
+void OpenEntries::PackOldest() {
+  while (by_use_.size() > most_) {
+    const OpenEntry& oldest = by_use_.front();
+    by_use_.pop_front();
+    oldest.index->Pack(oldest);
+  }
 }
 
 void OpenEntries::Forget(OpenEntry& entry) {

@@ -14,6 +14,7 @@
 
 #include "base/ids.h"
 #include "meta/index/packed_entry.h"
+#include "wire/fair_queue.h"
 
 namespace rangewell::meta {
 
@@ -24,16 +25,24 @@ struct OpenEntry : Entry, boost::intrusive::list_base_hook<> {
 };
 
 // Of all a server's indexes. It packs those beyond the `most` latest, in a callback of its own.
+//
+// Packing costs as much as the pass or inventory that opened the entries. So it takes its turns in their
+// queue, which would otherwise take it for the clients' work, and give them as long again.
 class OpenEntries {
  public:
-  OpenEntries(io::Loop& loop, size_t most) : loop_(loop), most_(most), timer_(loop.NewTimer()) {}
+  OpenEntries(io::Loop& loop, size_t most, wire::FairQueue& turns, uint64_t tenant)
+      : loop_(loop), most_(most), turns_(turns), tenant_(tenant), timer_(loop.NewTimer()) {}
 
   void NoteUse(OpenEntry& entry);
   void Forget(OpenEntry& entry);
 
  private:
+  void PackOldest();
+
   io::Loop& loop_;
   const size_t most_;
+  wire::FairQueue& turns_;
+  const uint64_t tenant_;
   boost::intrusive::list<OpenEntry> by_use_;  // One that could not be packed is left out until its next use.
   std::unique_ptr<io::Timer> timer_;
 };

@@ -52,7 +52,8 @@ class PackingIndex : public testing::Test {
 
   std::mt19937_64 random_{1};  // NOLINT(cert-msc*)
   ManualLoop loop_;
-  Index index_{std::make_shared<OpenEntries>(loop_, /*most=*/8)};
+  wire::FairQueue turns_{loop_};
+  Index index_{std::make_shared<OpenEntries>(loop_, /*most=*/8, turns_, /*tenant=*/0)};
 };
 
 TEST_F(PackingIndex, AnEntryIsFoundAndVisitedAsItWasLeft) {
@@ -94,6 +95,26 @@ TEST_F(PackingIndex, OnlyAnEntryThatNothingRefersToIsPacked) {
   });
   EXPECT_EQ(open.size(), 8 + 2);
   EXPECT_TRUE(open.contains(retiring) && open.contains(awaiting_repair));
+}
+
+TEST_F(PackingIndex, PackingWaitsForItsTurn) {
+  const Entry* const oldest = &index_.Add("oldest");
+  for (int i = 0; i < 100; ++i) index_.Add(std::to_string(i));
+  const auto is_open = [&] {
+    bool open = false;
+    index_.ForSome(std::nullopt, SIZE_MAX, [&](const Entry& entry) { open |= &entry == oldest; });
+    return open;
+  };
+  int steps_before_packing = 0;
+  for (int i = 0; i < 10; ++i) {
+    turns_.Run(/*tenant=*/0, [&] {
+      loop_.now += turns_.slice();
+      steps_before_packing += is_open() ? 1 : 0;
+    });
+  }
+  loop_.RunFor(1s);
+  EXPECT_EQ(steps_before_packing, 10);
+  EXPECT_FALSE(is_open());
 }
 
 }  // namespace
