@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "node/store/use_reports.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -23,7 +24,7 @@ void Activity::Tick(Time now) {
   heartbeat_.Clear();
   heartbeat_.set_read_rate(rate(growth(bytes_read_, traffic_.bytes_read)));
   heartbeat_.set_write_rate(rate(growth(bytes_written_, traffic_.bytes_written)));
-  for (const auto& [version, reads] : store_.TakeMostUsed()) AddHot(version, rate(reads));
+  for (const auto& [version, reads] : store_.uses().TakeMostUsed()) AddHot(version, rate(reads));
   AddFigures(FromSeconds(seconds));
 }
 

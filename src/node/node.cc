@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/control/owner_links.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 #include "node/worker.h"
 
 namespace rangewell::node {

@@ -2,18 +2,19 @@
 #include "node/store.h"
 
 #include "base/check.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/expirer.h"
+#include "node/store/pinning.h"
+#include "node/store/quota_account.h"
+#include "node/store/resizer.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
+#include "node/store/use_reports.h"
 #include "storage/eviction/recency_policy.h"
 
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kMaxUsedReported = 4;
-// Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
-// less time than a spare stays young.
-constexpr size_t kReportsPerTurnover = 32;
-// As ReadHistory counts them. Other holders will take silence about such an object for the end of its reads.
-constexpr double kFrequentFromReads = 1.5;
 // What was being read before it came here counts as that for so long. A copy must first hear of enough reads,
 // and a node that has just started has yet to join its pool.
 constexpr Duration kCopyHearsOfReadsIn = 4s;
@@ -30,7 +31,13 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolic
       allowance_(arena_),
       policy_(policy ? policy(arena_->page_count())
                      : std::make_unique<storage::RecencyPolicy>(arena_->page_count())),
-      spares_(*policy_, hooks_.on_offer),
+      spares_(std::make_unique<SpareOffers>(*this)),
+      pinning_(std::make_unique<Pinning>(*this)),
+      quotas_(std::make_unique<QuotaAccount>(*this)),
+      expirer_(std::make_unique<Expirer>(*this)),
+      uses_(std::make_unique<UseReports>(*this)),
+      room_maker_(std::make_unique<RoomMaker>(*this)),
+      resizer_(std::make_unique<Resizer>(*this)),
       relays_(
           arena_,
           {.wanted = hooks_.on_wanted,
@@ -39,7 +46,7 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolic
                  std::lock_guard lock(mutex_);
                  NoteLoss({.key = relay.options().key, .version = relay.options().version, .relay = true});
                },
-           .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
+           .compact = [this](std::string_view name_space) { return room_maker_->Compact(name_space); }}) {}
 
 Store::~Store() {
   if (disk_) disk_->tier().Stop();
@@ -51,7 +58,7 @@ Store::~Store() {
 
 void Store::AddDrives(const storage::DiskOptions& options, uint64_t log_id) {
   disk_ = std::make_unique<Disk>(*this, options, log_id);
-  NoteDisksInPool();
+  quotas_->NoteDisksInPool();
 }
 
 void Store::SetIncarnation(Incarnation incarnation) {
@@ -61,15 +68,8 @@ void Store::SetIncarnation(Incarnation incarnation) {
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   if (adopting_) return nullptr;
-  SettleLoans();
   const size_t page_count = arena_->PagesFor(size);
-  if (!CouldFit(page_count)) {
-    Preempt({version, cause}, page_count);
-    if (!CouldFit(page_count)) {
-      EvictInUse({version, cause}, page_count);
-      return nullptr;
-    }
-  }
+  if (!room_maker_->Admit({version, cause}, page_count)) return nullptr;
   auto object = std::make_shared<StoredObject>(arena_, PageRuns(), size, std::string(NamespaceOf(key)));
   Replica::Ptr record = Replica::Make(key, version);
   record->size = size;
@@ -88,22 +88,11 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, 
 
 bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, Arrival::Cause cause,
                  Awaited* awaited) {
-  const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
   PageRuns pages;
   Awaited nothing;
-  Awaited& wait = awaited != nullptr ? *awaited : nothing;
-  if (const Arrival arrival{version, cause};
-      !MakeRoom(arrival, object.name_space(), page_count, pages, wait)) {
-    if (wait.keepers || wait.saves) return false;
-    const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
-    Preempt(arrival, pages_to_come);
-    if (InTheWay in_the_way; !MakeRoom(arrival, object.name_space(), page_count, pages, wait, &in_the_way)) {
-      if (wait.keepers || wait.saves) return false;
-      EvictInUse(arrival, pages_to_come);
-      ClearTheWay(in_the_way, wait);
-      return false;
-    }
-  }
+  if (!room_maker_->TakePages({version, cause}, object, bytes, pages,
+                              awaited != nullptr ? *awaited : nothing))
+    return false;
   std::lock_guard lock(mutex_);
   Replica* replica = FindFilledBy(version, &object);
   if (replica == nullptr) {
@@ -170,7 +159,7 @@ void Store::SetReplicaSet(Replica& replica, const ReplicaSet& replica_set) {
   const bool joins =
       replica.published() && replica.memory != nullptr && namespaces_.ChangeReplicaSet(replica, replica_set);
   replica.replica_set = replica_set;
-  if (joins && disks_in_pool_) SetCharge(replica, Charge::kCopy);
+  if (joins && quotas_->disks_in_pool()) quotas_->SetCharge(replica, Charge::kCopy);
 }
 
 bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
@@ -180,10 +169,10 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   if (found == nullptr) return false;
   Replica& replica = *found;
   SetReplicaSet(replica, replica_set);
-  expiries_.Remove(replica);  // A writer can give the version to a later put.
+  expirer_->Remove(replica);  // A writer can give the version to a later put.
   replica.set_origin(origin);
   if (replica.published()) {
-    ExpectExpiry(replica);
+    expirer_->ExpectExpiry(replica);
     return true;
   }
 
@@ -193,23 +182,19 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
     replica.last_used -= copy->unused_for;
     replica.NoteFollowers(copy->followers);
     if (copy->being_read) replica.ExpectReads(now + kCopyHearsOfReadsIn);
-    if (disks_in_pool_) replica.charge = Charge::kCopy;
+    if (quotas_->disks_in_pool()) replica.charge = Charge::kCopy;
   }
   MakeReadable(replica, now);
-  if (copy) AddClientPin(replica, now + copy->pinned_for);
+  if (copy) pinning_->AddClientPin(replica, now + copy->pinned_for);
   if (!copy) namespaces_.CountGrowth(replica, /*put=*/true);
-  pages_since_report_ += std::max(replica.pages, 1U);
-  if (pages_since_report_ > arena_->page_count() / kReportsPerTurnover) {
-    pages_since_report_ = 0;
-    hooks_.on_turnover();
-  }
+  uses_->NoteTurnover(replica);
   Observe(ReplicaEvent::kPublished, replica, {version, replica.cause});
   return true;
 }
 
 void Store::MakeReadable(Replica& replica, Time now) {
   replica.stage = Stage::kPublished;
-  ExpectExpiry(replica);
+  expirer_->ExpectExpiry(replica);
   allowance_.Publish(replica, memory_.Settle(replica));
   failures_.Forget(replica.version);
   namespaces_.Add(replica);
@@ -221,20 +206,13 @@ Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long
                           uint64_t bytes) {
   const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
-  if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
-  if (first && (replica == nullptr || replica->RecentReads(hooks_.now()) >= kFrequentFromReads)) {
-    if (replica != nullptr) often_read_.insert(version);
-    if (!std::exchange(report_due_, true)) hooks_.on_frequent_read();
-  }
+  if (first) uses_->NoteRead(version, replica);
   if (replica == nullptr) return {};
   if (purpose != kNoUse) {
     NoteReads(*replica, first ? 1 : 0, long_read, deadline);
     if (first) replica->NoteReadHere(replica->last_used);
-    const bool listed = replica->HasUnreportedUse();
-    replica->unreported_reads += first ? 1 : 0;
-    replica->AddUnreportedBytes(bytes);
-    if (!listed && replica->HasUnreportedUse()) unreported_.push_back(version);
+    uses_->Add(*replica, first ? 1 : 0, bytes);
   }
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
   storage::DiskPin copy = disk_->tier().Open(*replica);
@@ -257,38 +235,25 @@ Age Store::AgeOf(const Version& version) {
   return age;
 }
 
-// Hits are counted as they are reported to the owners, so that a read has nothing more to do.
-void Store::CountHits(std::string_view key, const Version& version, uint32_t hits) {
-  hits_ += hits;
-  if (hits > 0) namespaces_.CountHits(key, version, hits);
+Keeping Store::KeepingOf(const Replica& replica, Keeping::Outcome outcome) const {
+  const Time now = hooks_.now();
+  return {outcome, replica.memory != nullptr, std::max(pinning_->PinnedUntil(replica), now) - now};
 }
 
-std::vector<Usage> Store::TakeUsage() { return TakeUsage(/*all=*/true); }
+Keeping Store::Locate(const Version& version) {
+  std::lock_guard lock(mutex_);
+  const Replica* replica = FindPublished(version);
+  return replica != nullptr ? KeepingOf(*replica, Keeping::kDone) : Keeping();
+}
 
-std::vector<Usage> Store::TakeFrequentUsage() { return TakeUsage(/*all=*/false); }
-
-std::vector<Usage> Store::TakeUsage(bool all) {
-  std::vector<Usage> usage;
-  for (const auto& [relay, reads] : relays_.TakeReads())
-    usage.push_back({relay->options().key, relay->options().version, reads});
-  std::unique_lock lock(mutex_);
-  for (const Usage& relay : usage) CountHits(relay.key, relay.version, relay.reads);
-  if (all) pages_since_report_ = 0;
-  report_due_ = false;
-  const auto often_read = std::exchange(often_read_, {});
-  const std::vector<Version> versions =
-      all ? std::exchange(unreported_, {}) : std::vector(often_read.begin(), often_read.end());
-  for (size_t i = 0; i < versions.size(); ++i) {
-    if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
-    Replica* replica = FindPublished(versions[i]);
-    if (replica == nullptr || !replica->HasUnreportedUse()) continue;
-    if (disk_) disk_->tier().NoteUse(*replica);  // A read in memory leaves that until now.
-    CountHits(replica->key(), versions[i], replica->unreported_reads);
-    usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0),
-                     replica->replica_set, replica->TakeUnreportedBytes(), often_read.contains(versions[i])});
-  }
-  stats_.memory_hits = std::max(stats_.memory_hits, hits_ - std::min(hits_, stats_.disk_hits));
-  return usage;
+Keeping Store::Prefetch(const Version& version) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica == nullptr) return {};
+  replica->last_used = hooks_.now();
+  ReturnToPolicy(*replica);
+  if (InPolicy(*replica)) policy_->Touch(*replica, replica->last_used);
+  return KeepingOf(*replica, replica->memory != nullptr ? Keeping::kDone : disk_->Fetch(*replica));
 }
 
 void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers,
@@ -297,7 +262,7 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return;
   if (reads > 0) NoteReads(*replica, reads);
-  if (reads > 0 && replica->RecentReads(hooks_.now()) >= kFrequentFromReads) replica->ExpectReads(next_word);
+  if (reads > 0 && uses_->IsOftenRead(*replica)) replica->ExpectReads(next_word);
   if (followers) replica->last_used = hooks_.now();
   if (disk_ && (reads > 0 || followers)) disk_->tier().NoteUse(*replica);
   if (!followers) return;
@@ -311,12 +276,7 @@ void Store::NoteReads(Replica& replica, uint32_t reads, uint64_t long_read, Time
   replica.NoteReads(reads, now, long_read, deadline);
   ReturnToPolicy(replica);
   if (InPolicy(replica)) policy_->Read(replica, now);
-  spares_.NoteRead(replica);
-}
-
-std::vector<HeavyHitters::Count> Store::TakeMostUsed() {
-  std::lock_guard lock(mutex_);
-  return most_used_.Take(kMaxUsedReported);
+  spares_->NoteRead(replica);
 }
 
 void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const {
@@ -326,6 +286,9 @@ void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arriv
 bool Store::InPolicy(const Replica& replica) {
   return replica.published() && replica.memory != nullptr && !replica.outgoing && !replica.client_pinned;
 }
+
+// Evicting what is being sent would free nothing.
+bool Store::MustStay(const Replica& replica) const { return replica.leaving || memory_.IsPinned(replica); }
 
 void Store::EnterPolicy(Replica& replica, Time now) {
   policy_->Add(replica, now);
@@ -343,7 +306,7 @@ void Store::ReturnToPolicy(Replica& replica) {
 
 void Store::LeavePolicy(Replica& replica) {
   if (!InPolicy(replica)) return;
-  spares_.Keep(replica);
+  spares_->Remove(replica);
   policy_->Remove(replica);
   back_in_memory_.Remove(replica);
   namespaces_.SetEvictable(replica, false);
@@ -352,9 +315,8 @@ void Store::LeavePolicy(Replica& replica) {
 void Store::EnterMemory(Replica& replica, Time now) {
   published_pages_ += replica.pages;
   if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ += replica.pages;
-  if (replica.charge != Charge::kFull) AddCopy(replica);
+  quotas_->Add(replica);
   namespaces_.SetInMemory(replica, true);
-  if (replica.charge == Charge::kCopy) yielding_.Add(replica);
   if (InPolicy(replica)) EnterPolicy(replica, now);
 }
 
@@ -362,10 +324,9 @@ Pin Store::LeaveMemory(Replica& replica) {
   if (replica.published()) {
     published_pages_ -= replica.pages;
     if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ -= replica.pages;
-    if (replica.charge != Charge::kFull) RemoveCopy(replica);
+    quotas_->Remove(replica);
     namespaces_.CountGrowth(replica, /*put=*/false);
     namespaces_.SetInMemory(replica, false);
-    yielding_.Remove(replica);
     replica.charge = Charge::kFull;
   }
   allowance_.End(replica);
@@ -392,12 +353,12 @@ Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_
   if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
     failures_.Add(replica.ToHolding(), IsFailure(why) || (draining_ && replica.published()));
   LeavePolicy(replica);
-  client_pins_.Remove(replica);
+  pinning_->Remove(replica);
   if (replica.published()) {
     Observe(why, replica, room_for);
-    expiries_.Remove(replica);
+    expirer_->Remove(replica);
     stats_.object_bytes -= replica.size;
-    CountHits(replica.key(), replica.version, replica.unreported_reads);
+    uses_->CountHits(replica.key(), replica.version, replica.unreported_reads);
   }
   if (disk_) disk_->tier().Erase(replica);
   Pin object = replica.memory != nullptr ? LeaveMemory(replica) : nullptr;
@@ -470,7 +431,7 @@ void Store::Clear() {
     for (size_t left = kReplicasPerLock; left > 0 && index_.size() > 0; --left) Unlist(*index_.any());
     if (index_.size() > 0) continue;
     losses_.clear();
-    expired_.clear();
+    expirer_->ForgetUnreported();
     failures_ = {};
     return;
   }
@@ -486,14 +447,14 @@ void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool b
   };
   if (Replica* on_a_drive = index_.Find(holding.version)) note_uses(*on_a_drive);
   if (disk_ && disk_->AdoptBesideCopy(holding, object))
-    return AddClientPin(*index_.Find(holding.version), pinned_until);
+    return pinning_->AddClientPin(*index_.Find(holding.version), pinned_until);
   Replica* replica = index_.Add(Replica::From(holding));
   if (replica == nullptr) return;
   note_uses(*replica);
   memory_.Admit(*replica, std::move(object));
   allowance_.Begin(*replica);
   MakeReadable(*replica, holding.last_used);
-  AddClientPin(*replica, pinned_until);
+  pinning_->AddClientPin(*replica, pinned_until);
 }
 
 void Store::CountEvictedAtStart(const Holding& holding) {

@@ -1,15 +1,17 @@
 // What a Store says about what it holds.
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/expirer.h"
+#include "node/store/pinning.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
+#include "node/store/use_reports.h"
 
 namespace rangewell::node {
 
 void Store::SetShardCount(size_t count) {
   std::lock_guard lock(mutex_);
   index_.SetShardCount(count);
-  expiries_.Reset(count);
-  index_.ForEach([&](const Replica& replica) {
-    if (replica.published()) expiries_.Add(replica);
-  });
+  expirer_->FollowShards();
 }
 
 size_t Store::shard_count() const {
@@ -97,8 +99,14 @@ StoreStats Store::stats() const {
     stats.used =
         std::max(stats.used, fullness(allowance_.limit() + allowance_.BorrowableBytes(relays_.reserve())));
   stats.relay_bytes = relays_.pages() * arena_->page_size();
-  stats.spare_bytes = spares_.bytes();
-  stats.pinned_bytes = client_pins_.cost();
+  stats.spare_bytes = spares_->bytes();
+  stats.sheds = spares_->sheds();
+  stats.pinned_bytes = pinning_->cost();
+  stats.broken_pins = pinning_->broken_pins();
+  stats.expirations = expirer_->expirations();
+  stats.memory_hits = uses_->memory_hits();
+  stats.preemptions = room_maker_->preemptions();
+  stats.moved_bytes = room_maker_->moved_bytes();
   stats.unpublished = allowance_.unpublished();
   stats.replicas = index_.size() - stats.unpublished;
   if (disk_) {

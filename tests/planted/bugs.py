@@ -12,9 +12,9 @@ class Bug(NamedTuple):
 
 DOUBLE_SHED = Bug(
     "a double shed: the keeper sheds its replica as it says yes",
-    "src/node/store_shedding.cc",
+    "src/node/store/spare_offers.cc",
     "return replica->keeper == 0 && !next_victim",
-    """if (!next_victim) return Lose(*index_.Find(spare.version), ReplicaEvent::kShed), true;
+    """if (!next_victim) return store_.Lose(*index_.Find(spare.version), ReplicaEvent::kShed), true;
     return false""",
 )
 LOST_OBJECT = Bug(
@@ -356,13 +356,13 @@ BUGS = [
     ),
     Bug(
         "a lost object: what has expired keeps its room",
-        "src/node/store_expiry.cc",
+        "src/node/store/expirer.cc",
         "if (next <= now) hooks_",
         "if (false) hooks_",
     ),
     Bug(
         "a lost replica: a save counts though it ends after the last label",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "succeeded &= !job.copy->log.closed();",
         "",
     ),
@@ -450,13 +450,13 @@ BUGS = [
     Bug(
         "room: a quota evicts for a copy",
         "src/node/store.cc",
-        "if (disks_in_pool_) replica",
+        "if (quotas_->disks_in_pool()) replica",
         "if (false) replica",
     ),
     Bug(
         "room: a quota evicts for a surplus copy",
         "src/node/store.cc",
-        "joins && disks_in_pool_",
+        "joins && quotas_->disks_in_pool()",
         "joins && false",
     ),
     Bug(
@@ -473,19 +473,19 @@ BUGS = [
     ),
     Bug(
         "room: a put evicts beside replicas that a drive has",
-        "src/node/store_room.cc",
+        "src/node/store/room_maker.cc",
         "kMaxNamespacesSearched = 8",
         "kMaxNamespacesSearched = 0",
     ),
     Bug(
         "room: a put evicts all that was waived",
-        "src/node/store_quota.cc",
+        "src/node/store/quota_account.cc",
         "Kind::kNotExempt",
         "Kind::kAny",
     ),
     Bug(
         "room: a lower quota leaves what was waived",
-        "src/node/store_quota.cc",
+        "src/node/store/quota_account.cc",
         "quota.recounting = true;",
         "",
     ),
@@ -509,7 +509,7 @@ BUGS = [
     ),
     Bug(
         "room: others go for what can never fit",
-        "src/node/store_quota.cc",
+        "src/node/store/quota_account.cc",
         "FindOversized(mark, quotas_[mark])",
         "nullptr",
     ),
@@ -527,13 +527,13 @@ BUGS = [
     ),
     Bug(
         "room: a quota passes over what is outgoing",
-        "src/node/store_quota.cc",
+        "src/node/store/quota_account.cc",
         "if (disk_) replica =",
         "if (false) replica =",
     ),
     Bug(
         "room: what yields is taken for unread",
-        "src/node/store_quota.cc",
+        "src/node/store/quota_account.cc",
         "if (InPolicy(replica)) disk_->tier().NoteUse",
         "if (false) disk_->tier().NoteUse",
     ),
@@ -545,25 +545,25 @@ BUGS = [
     ),
     Bug(
         "room: a promotion saves as a put does",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "SaveAhead({copy.version}, page_count, kForCopy)",
         "SaveAhead({copy.version}, page_count, kForPut)",
     ),
     Bug(
         "room: a busy relay outlasts replicas",
-        "src/node/store_room.cc",
+        "src/node/store/room_maker.cc",
         "if (relays_.GiveWay())",
         "if (false)",
     ),
     Bug(
         "room: a keeper vouches for a failed drive",
-        "src/node/store_shedding.cc",
+        "src/node/store/spare_offers.cc",
         "copy && !disk_->tier().IsSound(copy->log, hooks_.now())",
         "false",
     ),
     Bug(
         "room: a keeper that is cut off vouches for a repair",
-        "src/node/store_shedding.cc",
+        "src/node/store/spare_offers.cc",
         "return granted_within(kInTouchFor);",
         "return true;",
     ),
@@ -575,11 +575,11 @@ BUGS = [
     ),
     Bug(
         "a repair that evicts any replica in place of a spare",
-        "src/node/store_room.cc",
+        "src/node/store/room_maker.cc",
         "if (before.free >= bytes || before.with_spares < bytes) return false;",
         """if (before.free >= bytes || before.with_spares < bytes) return false;
         if (index_.any()->published())
-          Lose(*index_.any(), ReplicaEvent::kEvicted, {repaired, Arrival::kRepair});
+          store_.Lose(*index_.any(), ReplicaEvent::kEvicted, {repaired, Arrival::kRepair});
         return false;""",
     ),
     Bug(
@@ -657,19 +657,19 @@ BUGS = [
     ),
     Bug(
         "a spare that is shed whatever its keeper says",
-        "src/node/store_shedding.cc",
+        "src/node/store/spare_offers.cc",
         "!kept.contains(spare.version) ||",
         "kept.contains(Version()) ||",
     ),
     Bug(
         "a spare that is shed on an old answer",
-        "src/node/store_shedding.cc",
+        "src/node/store/spare_offers.cc",
         "hooks_.now() >= good_until",
         "hooks_.now() - 1h >= good_until",
     ),
     Bug(
         "a spare that vouches for another",
-        "src/node/store_shedding.cc",
+        "src/node/store/spare_offers.cc",
         "return replica->keeper == 0 && !next_victim",
         "return !next_victim",
     ),
@@ -747,25 +747,25 @@ BUGS = [
     ),
     Bug(
         "disks: an object in use leaves memory for a drive that has failed",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "copy && !copy->log.resting() && !copy->log.failing() &&",
         "copy &&",
     ),
     Bug(
         "disks: a put evicts if the oldest replicas that a drive has are being read",
-        "src/node/store_room.cc",
+        "src/node/store/room_maker.cc",
         "kPlacesLastFor = 1s;",
         "kPlacesLastFor = 1h;",
     ),
     Bug(
         "disks: a put does not wait for saves",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "kMostWaitedForSaves = 2s;",
         "kMostWaitedForSaves = 0s;",
     ),
     Bug(
         "disks: copies take what a burst of puts needs",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "return PagesAhead() - std::min(PagesAhead(), store_.relays_.reserve());",
         "return PagesAhead() / 4;",
     ),
@@ -1007,7 +1007,7 @@ BUGS = [
     Bug(
         "expiry: a read does not notice that the sweep is overdue",
         "src/node/serve/short_requests.cc",
-        "if (store.HasExpired(version, now)) return wire::MISS;",
+        "if (store.expirer().HasExpired(version, now)) return wire::MISS;",
         "",
     ),
     Bug(
@@ -1097,10 +1097,10 @@ BUGS = [
     Bug(
         "expiry: a node follows any server's clock",
         "src/node/control/owner_links.cc",
-        "if (!shards_.ShardsOf(server).empty()) store_.SetClocks(shards_.ShardsOf(server), reading);",
-        "store_.SetClocks(shards_.ShardsOf(server), reading);\n"
+        "if (!shards_.ShardsOf(server).empty()) store_.expirer().SetClocks(shards_.ShardsOf(server), reading);",
+        "store_.expirer().SetClocks(shards_.ShardsOf(server), reading);\n"
         "    for (const Link& other : links_.all())\n"
-        "      store_.SetClocks(shards_.ShardsOf(other.number), reading);",
+        "      store_.expirer().SetClocks(shards_.ShardsOf(other.number), reading);",
     ),
     Bug(
         "clear: an inventory is not held against prefixes",
@@ -1117,7 +1117,7 @@ BUGS = [
     Bug(
         "pins: a copy leaves its source's pin behind",
         "src/node/store.cc",
-        "if (copy) AddClientPin(replica, now + copy->pinned_for);",
+        "if (copy) pinning_->AddClientPin(replica, now + copy->pinned_for);",
         "",
     ),
     Bug(
@@ -1344,7 +1344,7 @@ BUGS = [
     ),
     Bug(
         "disks: damage in memory drops the copy on a drive too",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "if (!copy || !copy->ManifestIntact()) return false; if (replica->memory != nullptr) damaged",
         """if (true) return false;
   if (replica->memory != nullptr) damaged""",
@@ -1369,7 +1369,7 @@ BUGS = [
     ),
     Bug(
         "room: promoted objects never yield",
-        "src/node/store_quota.cc",
+        "src/node/store/quota_account.cc",
         "if (replica != nullptr) return {.replica = replica, .yields = true,",
         """if (replica != nullptr && replica->charge == Charge::kFull) replica = nullptr;
   if (replica != nullptr) return {.replica = replica, .yields = true,""",
@@ -1411,7 +1411,7 @@ BUGS = [
     ),
     Bug(
         "disks: saves take the budget of a move that is due",
-        "src/node/store_disk.cc",
+        "src/node/store/disk.cc",
         "when == DiskLog::When::kLater ?",
         "false ?",
     ),
@@ -1459,7 +1459,7 @@ BUGS = [
     ),
     Bug(
         "disks: a restart forgets what was read",
-        "src/node/restart/store_drives.cc",
+        "src/node/store/disk_recovery.cc",
         "std::move(copy), rank);",
         "std::move(copy), 0);",
     ),
@@ -1527,7 +1527,7 @@ BUGS = [
     Bug(
         "a spare that outlasts its owner for ever",
         "src/node/control/owner_links.cc",
-        "store_.KeepSpares({shards.begin(), shards.end()});",
+        "store_.spares().KeepSpares({shards.begin(), shards.end()});",
         "(void)shards;",
     ),
 ]

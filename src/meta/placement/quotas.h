@@ -6,7 +6,7 @@
 // used replica evict. No put waits for any of this, and nothing is evicted for a quota that is not exceeded.
 //
 // Replicas that can cease to count without being lost *yield* first, on whichever node: see
-// node/store_quota.cc.
+// node/store/quota_account.cc.
 //
 // Reports are of different moments, so their sum may count a replica on both the node that it left and the
 // one that took it. A sum that is too large therefore only begins a *census*: every holder is asked again,

@@ -1,6 +1,7 @@
 #include "node/control/inventory.h"
 
 #include "base/limits.h"
+#include "node/store/spare_offers.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -28,7 +29,7 @@ void Describe(const Store& store, const Replica& replica, Time now, wire::Invent
   item.mutable_replica_set()->Assign(replica.replica_set.begin(), replica.replica_set.end());
   item.mutable_digest()->assign(replica.digest());
   item.set_size(replica.size);
-  item.set_keeper(replica.keeper != 0 ? StableHash(store.KeeperOf(replica)) : 0);
+  item.set_keeper(replica.keeper != 0 ? StableHash(store.spares().KeeperOf(replica)) : 0);
   wire::SetOrigin(item.mutable_origin(), replica.origin());
   item.set_unused_ms(
       static_cast<uint32_t>(std::clamp<int64_t>((now - replica.last_used) / 1ms, 0, UINT32_MAX)));

@@ -8,6 +8,7 @@
 
 #include "node/config.h"
 #include "node/control/inventory.h"
+#include "node/store/use_reports.h"
 #include "wire/channel.h"
 #include "wire/rest.h"
 

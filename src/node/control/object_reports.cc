@@ -1,5 +1,7 @@
 #include "node/control/object_reports.h"
 
+#include "node/store/expirer.h"
+#include "node/store/use_reports.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -83,7 +85,8 @@ void ObjectReports::SendUses(Uses which) {
   const Link* detour = AnyInTouch(links_, now);
   wire::Message detoured;
   std::set<uint64_t> urgent;
-  for (Usage& usage : which == Uses::kFrequent ? store_.TakeFrequentUsage() : store_.TakeUsage()) {
+  for (Usage& usage :
+       which == Uses::kFrequent ? store_.uses().TakeFrequentUsage() : store_.uses().TakeUsage()) {
     Link* owner = OwnerOf(usage.key);
     if (detour != nullptr && (owner == nullptr || !owner->InTouch(now))) {
       for (const Incarnation holder : usage.replica_set) {
@@ -131,7 +134,7 @@ void ObjectReports::TakeUses(Link& link, const wire::Uses& uses) {
   for (const Link& owner : links_.all()) {
     if (!shards_.ShardsOf(owner.number).empty()) heard_until = std::min(heard_until, owner.uses_heard_at);
   }
-  store_.NoteUsesHeardUntil(heard_until);
+  store_.uses().NoteUsesHeardUntil(heard_until);
 }
 
 // All of a pool's objects may expire together, and its lookups and heartbeats must not queue behind the news.
@@ -145,7 +148,7 @@ void ObjectReports::SweepExpired(const std::function<std::vector<Link*>()>& flus
     sweeps_rest_until_ =
         now + std::min(kRestPerRoundTrip * (now - std::exchange(swept_at_, kNever)), kHeartbeatInterval);
   const bool may_drop = swept_at_ == kNever && now >= sweeps_rest_until_;
-  const Time next = store_.SweepExpired(may_drop ? kReplicasPerSweep : 0);
+  const Time next = store_.expirer().SweepExpired(may_drop ? kReplicasPerSweep : 0);
   if (next == kNever) return sweep_timer_->Cancel();
   if (may_drop && next <= now) {
     for (Link* link : flush()) swept_at_ = link->swept_at = now;

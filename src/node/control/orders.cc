@@ -1,6 +1,9 @@
 #include "node/control/orders.h"
 
 #include "node/serve/short_requests.h"
+#include "node/store/expirer.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -68,11 +71,12 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
     case wire::Order::CONFIRM:
       return AnswerStep(link, id, store_.Confirm(order.key(), version, order.digest(), replica_set));
     case wire::Order::SPARE:
-      return AnswerStep(link, id, order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0)));
+      return AnswerStep(link, id,
+                        order.sources_size() == 1 && store_.spares().MakeSpare(version, order.sources(0)));
     case wire::Order::KEEP:
-      return answer(store_.Keep(version));
+      return answer(store_.spares().Keep(version));
     case wire::Order::RELAY:
-      store_.ExpectRelay(order.key(), origin.expires_ms);
+      store_.expirer().ExpectRelay(order.key(), origin.expires_ms);
       return answer(!store_.draining() && relay_puller_.Open(order));
     case wire::Order::REPAIR:
       // The owner now notes the repair instead, and a copy that no owner knows of must not exist.
@@ -148,7 +152,7 @@ void Orders::AddFigures(wire::Response& response) {
   const StoreStats stats = store_.stats();
   response.set_node_used(stats.used);
   response.set_node_spare(stats.spare_bytes);
-  SetRoom(response.mutable_node_room(), store_.room());
+  SetRoom(response.mutable_node_room(), store_.room_maker().room());
 }
 
 void Orders::Drop(const std::string& key, const Version& version) {

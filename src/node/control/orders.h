@@ -7,6 +7,7 @@
 #include "node/control/shard_table.h"
 #include "node/relay/relay_puller.h"
 #include "node/repair/repairer.h"
+#include "node/store/room_maker.h"
 #include "node/traffic.h"
 
 namespace rangewell::node {

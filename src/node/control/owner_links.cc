@@ -6,7 +6,11 @@
 #include "base/jitter.h"
 #include "node/control/stocks.h"
 #include "node/restart/earlier_formats.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/expirer.h"
+#include "node/store/resizer.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 #include "wire/fields.h"
 #include "wire/generation.h"
 
@@ -184,10 +188,10 @@ wire::Message OwnerLinks::Heartbeat() const {
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_uptime_us(wire::ToMicros(loop_.Now() - started_));
   heartbeat.set_domain(config_.domain);
-  heartbeat.set_memory(store_.resized() ? store_.capacity() : config_.memory);
+  heartbeat.set_memory(store_.resizer().resized() ? store_.capacity() : config_.memory);
   heartbeat.set_largest_object(store_.capacity());
   heartbeat.set_used(stats.used);
-  SetRoom(heartbeat.mutable_room(), store_.room());
+  SetRoom(heartbeat.mutable_room(), store_.room_maker().room());
   heartbeat.set_object_bytes(stats.object_bytes);
   // A drain is not over while a drive is held, even if nobody knows what that has.
   const storage::DiskCounters* disks = stats.draining ? store_.disk_counters() : nullptr;
@@ -446,7 +450,7 @@ void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
 // Nobody would choose another keeper for them.
 void OwnerLinks::EndSparesWithoutOwners() {
   const std::vector<uint32_t>& shards = shards_.ShardsOf(0);
-  store_.KeepSpares({shards.begin(), shards.end()});
+  store_.spares().KeepSpares({shards.begin(), shards.end()});
 }
 
 // An owner whose stream rests does not renew its claims. So its peers do, against a server of another ledger.
@@ -505,7 +509,7 @@ void OwnerLinks::FollowClock(const Link& link) {
   const ClockReading reading{link.heartbeat.unix_ms(), Time(Duration(link.heartbeat.node_clock_ns())),
                              loop_.Now(), link.silence_limit()};
   for (const uint64_t server : {link.number, uint64_t{0}}) {
-    if (!shards_.ShardsOf(server).empty()) store_.SetClocks(shards_.ShardsOf(server), reading);
+    if (!shards_.ShardsOf(server).empty()) store_.expirer().SetClocks(shards_.ShardsOf(server), reading);
   }
   SweepExpired();
 }

@@ -1,5 +1,6 @@
 #include "node/control/trimmer.h"
 
+#include "node/store/quota_account.h"
 #include "wire/fields.h"
 #include "wire/rest.h"
 
@@ -16,21 +17,21 @@ constexpr Duration kBelieveInDisksFor = 1min;
 
 void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat) {
   if (heartbeat.pool_has_disks()) heard_of_disks_ = loop_.Now();
-  store_.NoteDisksInPool(loop_.Now() < heard_of_disks_ + kBelieveInDisksFor);
-  store_.NoteQuotasRevision(heartbeat.quotas_revision());
+  store_.quotas().NoteDisksInPool(loop_.Now() < heard_of_disks_ + kBelieveInDisksFor);
+  store_.quotas().NoteQuotasRevision(heartbeat.quotas_revision());
   // They come in the order of their marks.
   std::erase_if(watches_, [&](const auto& watch) {
     const bool lifted =
         watch.second.server == server && !std::ranges::binary_search(heartbeat.quotas(), watch.first, {},
                                                                      &wire::MetaHeartbeat::QuotaWatch::mark);
-    if (lifted) store_.ForgetQuota(watch.first);
+    if (lifted) store_.quotas().ForgetQuota(watch.first);
     return lifted;
   });
   for (const wire::MetaHeartbeat::QuotaWatch& quota : heartbeat.quotas()) {
     Watch& watch = watches_[quota.mark()];
     watch.server = server;
     watch.step = quota.step();
-    store_.NoteQuota(quota.mark(), quota.bytes(), quota.lowered());
+    store_.quotas().NoteQuota(quota.mark(), quota.bytes(), quota.lowered());
     Report(quota.mark());
   }
 }
@@ -77,7 +78,9 @@ void Trimmer::Run() {
     auto& [mark, watch] = *found;
     std::optional<QuotaUse> held(std::in_place);
     if (caught_up) {
-      held = store_.SaveWaived(mark) ? store_.Trim(mark, watch.gone, watch.step, watch.scope) : std::nullopt;
+      held = store_.quotas().SaveWaived(mark)
+                 ? store_.quotas().Trim(mark, watch.gone, watch.step, watch.scope)
+                 : std::nullopt;
     }
     if (!held) {
       due_.push_back(mark);

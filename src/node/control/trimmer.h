@@ -6,7 +6,7 @@
 #include <map>
 
 #include "io/loop.h"
-#include "node/store.h"
+#include "node/store/quota_account.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::node {

@@ -1,6 +1,9 @@
 #include "node/repair/repairer.h"
 
 #include "base/limits.h"
+#include "node/store/resizer.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -96,7 +99,8 @@ void Repairer::Vacate() {
   const Job& job = jobs_.front();
   copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
     if (!all_present) return GiveUpOnSources();
-    if (jobs_.front().evicts) return Finish(store_.GiveUp(jobs_.front().version) ? wire::OK : wire::BUSY);
+    if (jobs_.front().evicts)
+      return Finish(store_.resizer().GiveUp(jobs_.front().version) ? wire::OK : wire::BUSY);
     // Its owner then has the others pin theirs.
     if (store_.Locate(jobs_.front().version).pinned_for > copy_->roll_call->pinned_for())
       return Finish(wire::QUEUED);
@@ -118,12 +122,13 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
 void Repairer::MakeRoom() {
   const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
   const Time now = connections_.loop().Now();
-  if (store_.OfferForRepair(jobs_.front().version, needed) && now < copy_->found + kAwaitRoomFor) {
+  if (store_.room_maker().OfferForRepair(jobs_.front().version, needed) &&
+      now < copy_->found + kAwaitRoomFor) {
     if (!copy_->awaits_room) copy_->awaits_room = connections_.loop().NewTimer();
     return copy_->awaits_room->Set(now + kLookForRoomEvery, [this] { MakeRoom(); });
   }
   copy_->awaits_room.reset();
-  store_.room().free >= needed ? Fill() : Finish(wire::MISS);
+  store_.room_maker().room().free >= needed ? Fill() : Finish(wire::MISS);
 }
 
 void Repairer::OffersEnded() {
@@ -187,7 +192,7 @@ void Repairer::Finish(wire::Answer outcome) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
-  store_.EndOffersForRepair();
+  store_.spares().EndOffersForRepair();
   copy_.reset();
   next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
   job.done(outcome);

@@ -1,6 +1,7 @@
 #include "node/repair/shedder.h"
 
 #include "node/repair/roll_call.h"
+#include "node/store/spare_offers.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -24,7 +25,8 @@ Shedder::Shedder(io::Loop& loop, access::CredentialsPtr credentials, size_t max_
 
 void Shedder::Ask(const std::string& keeper) {
   if (const auto found = exchanges_.find(keeper); found != exchanges_.end() && found->second.question) return;
-  if (std::vector<Spare> spares = store_.TakeOffers(keeper); !spares.empty()) Send(keeper, std::move(spares));
+  if (std::vector<Spare> spares = store_.spares().TakeOffers(keeper); !spares.empty())
+    Send(keeper, std::move(spares));
 }
 
 void Shedder::Send(const std::string& keeper, std::vector<Spare> spares) {
@@ -49,7 +51,7 @@ void Shedder::Send(const std::string& keeper, std::vector<Spare> spares) {
 }
 
 void Shedder::Silent(const std::string& keeper) {
-  store_.NoteSilence(keeper);
+  store_.spares().NoteSilence(keeper);
   exchanges_.at(keeper).doubts_end = kLongAgo;
 }
 
@@ -71,15 +73,15 @@ void Shedder::Answered(const std::string& keeper, const std::vector<Spare>& spar
     }
     if (loop_.Now() >= exchange.doubts_end) {
       exchange.doubts_end = kNever;
-      store_.EndDoubts(keeper);
+      store_.spares().EndDoubts(keeper);
     }
   }
-  store_.Shed(keeper, kept, asked + RollCall::kAnswersGoodFor);
-  if (store_.StillDoubts(keeper)) {
+  store_.spares().Shed(keeper, kept, asked + RollCall::kAnswersGoodFor);
+  if (store_.spares().StillDoubts(keeper)) {
     const Time again = loop_.Now() + kAskAgainAfter;
     exchange.doubts_end = std::min(exchange.doubts_end, again);
     // A question about nothing shows whether the keeper is there, and no put waits for it.
-    exchange.timer->Set(again, [this, keeper] { Send(keeper, store_.TakeOffers(keeper)); });
+    exchange.timer->Set(again, [this, keeper] { Send(keeper, store_.spares().TakeOffers(keeper)); });
   } else {
     exchanges_.erase(keeper);
   }

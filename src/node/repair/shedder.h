@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "node/store.h"
+#include "node/store/spare_offers.h"
 #include "transfer/jobs/node_request.h"
 
 namespace rangewell::node {

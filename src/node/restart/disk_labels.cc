@@ -4,7 +4,7 @@
 
 #include "node/restart/label_control.h"
 #include "node/restart/merged_labels.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 
 namespace rangewell::node {
 namespace {

@@ -1,6 +1,6 @@
 #include "node/restart/overflow.h"
 
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 
 namespace rangewell::node {
 namespace {

@@ -6,7 +6,8 @@
 #include "node/restart/index_file.h"
 #include "node/restart/kept_memory.h"
 #include "node/restart/placing.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/quota_account.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -180,7 +181,7 @@ Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::share
   store.SetShardCount(header.control().shards_size());
   store.SetIncarnation(header.control().incarnation());
   for (int i = 0; i < std::min(header.marks_with_copies_size(), header.copied_under_size()); ++i)
-    store.SetCopiedUnder(header.marks_with_copies(i), header.copied_under(i));
+    store.quotas().SetCopiedUnder(header.marks_with_copies(i), header.copied_under(i));
   if (store.disk() != nullptr) TellOfDrives(header, *store.disk());
   KeptSlabs slabs = SlabsOf(header, std::span(memory).subspan(1));
 

@@ -1,6 +1,8 @@
 #include "node/restart/index_file.h"
 #include "node/restart/kept_memory.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/pinning.h"
+#include "node/store/quota_account.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -88,7 +90,7 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
     failure.set_digest(holding.digest);
   }
   header.set_advertise(advertise);
-  for (const auto& [mark, revision] : store.CopiedUnder()) {
+  for (const auto& [mark, revision] : store.quotas().CopiedUnder()) {
     header.add_marks_with_copies(mark);
     header.add_copied_under(revision);
   }
@@ -127,8 +129,8 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
     Describe(record.ToHolding(), object, arena, replica);
     replica.set_followers(record.followers);
     replica.set_being_read(record.BeingRead(now));
-    replica.set_pinned_until_ns(record.client_pinned ? store.PinnedUntil(record).time_since_epoch().count()
-                                                     : 0);
+    replica.set_pinned_until_ns(
+        record.client_pinned ? store.pinning().PinnedUntil(record).time_since_epoch().count() : 0);
     index.Add(replica);
   });
   Result<io::Descriptor> file = index.Finish();

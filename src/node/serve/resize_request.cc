@@ -1,5 +1,6 @@
 #include "node/serve/resize_request.h"
 
+#include "node/store/resizer.h"
 #include "wire/fields.h"
 #include "wire/resize.h"
 
@@ -48,7 +49,7 @@ wire::Message AnswerResize(Store& store, Incarnation incarnation, const wire::Re
     return wire::ResponseMessage(wire::INVALID, "no node can be that small");
   ResizeReport evicted;
   const bool evicts = resize.listing() == wire::Resize::NONE;
-  const Result<uint64_t> to_leave = store.StepTowards(resize.bytes(), evicts ? &evicted : nullptr);
+  const Result<uint64_t> to_leave = store.resizer().StepTowards(resize.bytes(), evicts ? &evicted : nullptr);
   if (!to_leave.ok()) {
     return wire::ResponseMessage(to_leave.status().code() == Code::kBusy ? wire::BUSY : wire::INVALID,
                                  to_leave.status().message());
@@ -56,7 +57,7 @@ wire::Message AnswerResize(Store& store, Incarnation incarnation, const wire::Re
   wire::Message answer = wire::ResponseMessage(*to_leave > 0 && !evicts ? wire::OK : wire::QUEUED);
   wire::ResizeStep& step = *answer.mutable_response()->mutable_resize_step();
   step.set_memory(store.capacity());
-  step.set_done(store.HasMemory(resize.bytes()));
+  step.set_done(store.resizer().HasMemory(resize.bytes()));
   step.set_left_on_disk(evicted.left_on_disk.replicas);
   step.set_left_on_disk_bytes(evicted.left_on_disk.bytes);
   step.set_evicted(evicted.evicted.replicas);

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/expirer.h"
+#include "node/store/pinning.h"
+#include "node/store/spare_offers.h"
 #include "storage/disk/disk_log.h"
 #include "wire/fields.h"
 
@@ -17,7 +20,7 @@ void DropDamaged(Store& store, const Version& version) {
 
 wire::Answer CheckLease(Store& store, const Version& version, Time now) {
   if (store.leases().CoverAll(now)) return wire::OK;
-  if (store.HasExpired(version, now)) return wire::MISS;
+  if (store.expirer().HasExpired(version, now)) return wire::MISS;
   const std::optional<std::string> key = store.KeyOf(version);
   const auto relay = store.relays().Peek(version);
   if (!key && !relay) return wire::MISS;
@@ -52,7 +55,7 @@ wire::Message AnswerKeeping(Store& store, const wire::Order& order) {
   if (store.KeyOf(version) != order.key()) return wire::ResponseMessage(wire::MISS);
   const auto budget = order.has_pin_budget() ? std::optional(order.pin_budget()) : std::nullopt;
   const Keeping keeping = order.kind() == wire::Order::PIN
-                              ? store.PinFor(version, wire::FromPinMillis(order.pin_ms()), budget)
+                              ? store.pinning().PinFor(version, wire::FromPinMillis(order.pin_ms()), budget)
                           : order.kind() == wire::Order::PREFETCH ? store.Prefetch(version)
                                                                   : store.Locate(version);
   if (keeping.outcome == Keeping::kAbsent) return wire::ResponseMessage(wire::MISS);
@@ -89,9 +92,9 @@ wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question) {
   wire::Message reply = wire::ResponseMessage(wire::OK);
   for (const wire::WillKeep::Replica& replica : question.replicas()) {
     const Version version = wire::VersionOf(replica.version());
-    const bool kept = store.WillKeep({version, replica.fingerprint()});
+    const bool kept = store.spares().WillKeep({version, replica.fingerprint()});
     // A keeper that no meta server hears will soon cease to serve. A repair can wait until that is ruled out.
-    const bool unsure = kept && replica.for_repair() && !store.IsInTouch(version);
+    const bool unsure = kept && replica.for_repair() && !store.spares().IsInTouch(version);
     if (unsure) reply.mutable_response()->set_answer(wire::RETRY);
     reply.mutable_response()->add_kept(kept && !unsure);
   }

@@ -1,4 +1,4 @@
-// How a MemoryTier empties a slab. node/store_compaction.cc says when.
+// How a MemoryTier empties a slab. node/store/room_maker_compaction.cc says when.
 #include "storage/memory/memory_tier.h"
 
 namespace rangewell::storage {

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "node/store.h"
+#include "node/store/quota_account.h"
+#include "node/store/use_reports.h"
 
 namespace rangewell::node {
 namespace {
@@ -123,10 +125,10 @@ TEST_F(NamespacesTest, NorWhatItIsSending) {
 }
 
 TEST_F(NamespacesTest, ANodeWithoutDisksCountsItsCopiesAgainstALoweredQuota) {
-  store_.NoteDisksInPool();
+  store_.quotas().NoteDisksInPool();
   Put("ours", 4, /*copy=*/Age{});
-  store_.NoteQuota(MarkOfNamespace("ours"), kSize, /*lowered=*/1);
-  EXPECT_EQ(store_.Trim(MarkOfNamespace("ours"), 0, 1).value_or(QuotaUse()).bytes, 4 * kSize);
+  store_.quotas().NoteQuota(MarkOfNamespace("ours"), kSize, /*lowered=*/1);
+  EXPECT_EQ(store_.quotas().Trim(MarkOfNamespace("ours"), 0, 1).value_or(QuotaUse()).bytes, 4 * kSize);
 }
 
 TEST_F(NamespacesTest, ALonePutOfMostOfTheNodeIsStillTaken) {
@@ -149,7 +151,8 @@ TEST_F(NamespacesTest, ATrimEvictsTheLeastRecentlyUsedAndNeverMoreThanItWasTold)
   Put("other", 10);
   const std::vector<Version> read = Put("ours", 2), unread = Put("ours", 6), last = Put("ours", 2);
   Read(read);
-  const auto use = store_.Trim(MarkOfNamespace("ours"), 7 * kSize - 1, 2 * kSize).value_or(QuotaUse());
+  const auto use =
+      store_.quotas().Trim(MarkOfNamespace("ours"), 7 * kSize - 1, 2 * kSize).value_or(QuotaUse());
   EXPECT_EQ(use.bytes, 4 * kSize);
   EXPECT_EQ(use.next.value_or(QuotaUse::Victim()).unused_for, 2 * pace_);
   EXPECT_EQ(Read(read) + Read(last), 4);
@@ -165,11 +168,11 @@ TEST_F(NamespacesTest, ATrimEvictsTheLeastRecentlyUsedAndNeverMoreThanItWasTold)
 TEST_F(NamespacesTest, HitsCountThoughTheirReplicaGoesBeforeTheyAreReported) {
   const std::vector<Version> versions = Put("ours", 3);
   Read(versions);
-  store_.TakeUsage();
+  store_.uses().TakeUsage();
   Read(versions);
-  while (!store_.Trim(MarkOfNamespace("ours"), 3 * kSize, 1)) {
+  while (!store_.quotas().Trim(MarkOfNamespace("ours"), 3 * kSize, 1)) {
   }
-  store_.TakeUsage();
+  store_.uses().TakeUsage();
   EXPECT_EQ(Of("ours").hits, 6U);
   EXPECT_EQ(Of("ours").evictions, 3U);
   EXPECT_EQ(Of("ours").bytes + Of("ours").memory_bytes, 0U);

@@ -2,7 +2,11 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/expirer.h"
+#include "node/store/quota_account.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 #include "storage/fake_drive.h"
 
 namespace rangewell::node {
@@ -70,9 +74,10 @@ class RoomTest : public testing::Test {
   // As a Repairer makes them, until there is no room. Gives how many it made.
   int Copy() {
     for (int made = 0;; ++made, RunDrives()) {
-      for (int waits = 0; waits < 10 && store_->OfferForRepair(VersionFor(written_), size_); ++waits)
+      for (int waits = 0; waits < 10 && store_->room_maker().OfferForRepair(VersionFor(written_), size_);
+           ++waits)
         RunDrives();
-      if (store_->room().free < size_ || evictions() > 0) return made;
+      if (store_->room_maker().room().free < size_ || evictions() > 0) return made;
       Write(Arrival::kRepair);
     }
   }
@@ -102,7 +107,8 @@ class RoomTest : public testing::Test {
 
   bool WillKeep(uint64_t number) {
     const std::optional<Holding> holding = store_->Find(VersionFor(number));
-    return holding && store_->WillKeep({holding->version, holding->key_hash ^ StableHash(holding->digest)});
+    return holding &&
+           store_->spares().WillKeep({holding->version, holding->key_hash ^ StableHash(holding->digest)});
   }
 
   // Object 0 is saved, and is then kept in memory by reads while its copy ages by so many puts.
@@ -145,21 +151,21 @@ TEST_F(RoomTest, WhatHasExpiredTakesNoRoomAndItsNewsKeepsUpWithPuts) {
   size_ = 4 * kKiB;
   Start(8 * kMiB, {});
   store_->SetShardCount(1);
-  store_->SetClocks(std::array{0U}, {.unix_ms = 0, .asked = now_, .heard = now_});
+  store_->expirer().SetClocks(std::array{0U}, {.unix_ms = 0, .asked = now_, .heard = now_});
   Put(1);
   size_t reported = 0;
   for (uint64_t round = 0; round < 10; ++round) {
     origin_.expires_ms = 2000 * round + 1000;
     Put(1000);
     now_ += 2s;
-    for (sweep_due_ = true; std::exchange(sweep_due_, false);) store_->SweepExpired(0);
+    for (sweep_due_ = true; std::exchange(sweep_due_, false);) store_->expirer().SweepExpired(0);
     reported += store_->TakeLosses().size();
   }
   EXPECT_EQ(evictions(), 0U);
   EXPECT_EQ(store_->stats().replicas, 1U);
   EXPECT_EQ(reported, 9000U);
-  EXPECT_LE(store_->SweepExpired(999), now_);
-  EXPECT_EQ(store_->SweepExpired(1), kNever);
+  EXPECT_LE(store_->expirer().SweepExpired(999), now_);
+  EXPECT_EQ(store_->expirer().SweepExpired(1), kNever);
 }
 
 TEST_F(RoomTest, CopiesFillDrivesOfAnySizesAndOverwriteNothing) {
@@ -218,7 +224,7 @@ TEST_F(RoomTest, CopiesGoOnThoughNoDriveTakesTheOldestQuarterOfMemory) {
 TEST_F(RoomTest, CopiesLeaveSavedReplicasForTheNextPuts) {
   Start(16 * kMiB, {64 * kMiB});
   Put(200);
-  while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
+  while (store_->room_maker().room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
   for (int i = 0; i < 4; ++i) Write(Arrival::kPut);
   EXPECT_EQ(evictions(), 0U);
 }
@@ -229,8 +235,9 @@ TEST_F(RoomTest, ABurstOfATwelfthOfMemoryEvictsNothingWithOrWithoutThem) {
     Start(16 * kMiB, {64 * kMiB});
     Put(200);
     if (copies) {
-      store_->OfferForRepair(VersionFor(written_), size_), RunDrives();
-      while (store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags from now on.
+      store_->room_maker().OfferForRepair(VersionFor(written_), size_), RunDrives();
+      while (store_->room_maker().room().free >= size_)
+        Write(Arrival::kRepair);  // The drive lags from now on.
       ASSERT_GT(written_, 200U);
     }
     for (uint64_t bytes = size_; bytes < store_->capacity() / 12; bytes += size_) Write(Arrival::kPut);
@@ -245,7 +252,7 @@ TEST_F(RoomTest, ALargePutWaitsForSavesWithOrWithoutCopiesWhichThenGoOn) {
       store_.reset(), drives_.clear(), written_ = 0, size_ = kSize;
       Start(16 * kMiB, {96 * kMiB});
       Put(200);
-      while (copies && store_->room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
+      while (copies && store_->room_maker().room().free >= size_) Write(Arrival::kRepair);  // The drive lags.
       size_ = size;
       Put(1);
       EXPECT_EQ(evictions(), 0U) << size;
@@ -384,7 +391,8 @@ TEST_F(RoomTest, CopiesYieldToAQuotaBehindManyThatAreTinyOrBeingRead) {
   for (uint64_t number = kMany; number < kMany + 40; ++number) Read(number, 4);
   Put(60);
   std::optional<QuotaUse> use;
-  for (; !use; RunDrives()) use = store_->Trim(MarkOf(VersionFor(0)), 60 * kSize, kMiB, {.for_puts = true});
+  for (; !use; RunDrives())
+    use = store_->quotas().Trim(MarkOf(VersionFor(0)), 60 * kSize, kMiB, {.for_puts = true});
   EXPECT_GE(use->gone, 59 * kSize);
   EXPECT_EQ(evictions(), 0U);
 }
@@ -395,7 +403,8 @@ TEST_F(RoomTest, ReadsTakeNothingOffAFullDrive) {
   const uint64_t before = store_->stats().disk_replicas;
   for (uint64_t number = 0; number < 300; ++number, now_ += 10s) Read(number, 3);
   EXPECT_EQ(store_->stats().disk_replicas, before);
-  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
+  while (!store_->quotas().Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true}))
+    RunDrives();
   EXPECT_EQ(store_->stats().disk_replicas, before);
 }
 
@@ -446,32 +455,34 @@ TEST_F(RoomTest, PromotionsGoOnBesideAFullDriveAndEvictNothing) {
 TEST_F(RoomTest, AnObjectInUseThatADriveHasLeavesMemoryFirstForAQuota) {
   StartWithOneInUse(5);
   ASSERT_TRUE(store_->Peek(VersionFor(0)));
-  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
+  while (!store_->quotas().Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true}))
+    RunDrives();
   EXPECT_FALSE(store_->Peek(VersionFor(0)));
   EXPECT_TRUE(store_->Peek(VersionFor(written_ - 10)));
 }
 
 TEST_F(RoomTest, ALoweringOutlastsTheServerThatToldOfIt) {
   Start(4 * kMiB, {});
-  store_->NoteDisksInPool();
+  store_->quotas().NoteDisksInPool();
   Write(Arrival::kRepair, Age());
   const uint64_t mark = MarkOf(VersionFor(0));
-  ASSERT_EQ(store_->Trim(mark, UINT64_MAX, kMiB).value_or(QuotaUse()).waived_bytes, kSize);
-  store_->NoteQuota(mark, kMiB, /*lowered=*/1);
-  store_->ForgetQuota(mark);
-  store_->NoteQuota(mark, kMiB, /*lowered=*/1);
-  EXPECT_EQ(store_->Trim(mark, 0, kMiB).value_or(QuotaUse()).bytes, kSize);
+  ASSERT_EQ(store_->quotas().Trim(mark, UINT64_MAX, kMiB).value_or(QuotaUse()).waived_bytes, kSize);
+  store_->quotas().NoteQuota(mark, kMiB, /*lowered=*/1);
+  store_->quotas().ForgetQuota(mark);
+  store_->quotas().NoteQuota(mark, kMiB, /*lowered=*/1);
+  EXPECT_EQ(store_->quotas().Trim(mark, 0, kMiB).value_or(QuotaUse()).bytes, kSize);
 }
 
 TEST_F(RoomTest, ASurplusReplicaThatRejoinsItsSetYieldsAsACopyDoes) {
   Start(4 * kMiB, {});
   store_->SetIncarnation(1);
-  store_->NoteDisksInPool();
+  store_->quotas().NoteDisksInPool();
   Put(1);
   const Holding held = store_->List().at(0);
   ASSERT_TRUE(store_->Confirm(held.key, held.version, held.digest, {2, 3}));
   ASSERT_TRUE(store_->Confirm(held.key, held.version, held.digest, {1, 3}));
-  EXPECT_EQ(store_->Trim(MarkOf(held.version), UINT64_MAX, kMiB).value_or(QuotaUse()).waived_bytes, kSize);
+  EXPECT_EQ(store_->quotas().Trim(MarkOf(held.version), UINT64_MAX, kMiB).value_or(QuotaUse()).waived_bytes,
+            kSize);
   EXPECT_EQ(evictions(), 0U);
 }
 
@@ -482,12 +493,12 @@ TEST_F(RoomTest, AWaivedCopyLeavesMemoryOnceADriveHasRoom) {
   name_space_ = "copied";
   Write(Arrival::kRepair, Age());
   const Version copy = VersionFor(300);
-  while (!store_->Trim(MarkOf(copy), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
+  while (!store_->quotas().Trim(MarkOf(copy), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
   RunDrives();
   ASSERT_TRUE(store_->Peek(copy));
   name_space_ = "space";
   for (uint64_t number = 0; number < 290; ++number) store_->Drop(KeyFor(number), VersionFor(number));
-  ASSERT_TRUE(store_->SaveWaived(MarkOf(copy)));
+  ASSERT_TRUE(store_->quotas().SaveWaived(MarkOf(copy)));
   RunDrives();
   EXPECT_FALSE(store_->Peek(copy));
   EXPECT_TRUE(store_->Find(copy));
@@ -496,7 +507,8 @@ TEST_F(RoomTest, AWaivedCopyLeavesMemoryOnceADriveHasRoom) {
 TEST_F(RoomTest, AnObjectInUseThatYieldsToAQuotaIsNotOverwrittenAsUnread) {
   for (int age = 140; age < 170; age += 2) {
     StartWithOneInUse(age);
-    while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
+    while (!store_->quotas().Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true}))
+      RunDrives();
     Put(60);
     EXPECT_TRUE(store_->Find(VersionFor(0))) << age;
   }
@@ -524,8 +536,9 @@ TEST_F(RoomTest, NorDoesAQuota) {
   StartWithOneInUse(5);
   FailDrive();
   const uint64_t demotions = store_->stats().demotions;
-  while (!store_->Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true})) RunDrives();
-  ASSERT_TRUE(store_->SaveWaived(MarkOf(VersionFor(0))));
+  while (!store_->quotas().Trim(MarkOf(VersionFor(0)), UINT64_MAX, kMiB, {.only_yielding = true}))
+    RunDrives();
+  ASSERT_TRUE(store_->quotas().SaveWaived(MarkOf(VersionFor(0))));
   EXPECT_EQ(store_->stats().demotions, demotions);
   EXPECT_EQ(evictions(), 0U);
 }

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "node/store.h"
+#include "node/store/room_maker.h"
 #include "storage/disk/drive.h"
 
 namespace rangewell::node {
@@ -44,7 +45,7 @@ TEST_F(Loans, SmallObjectsOutgrowTheAllowanceAndGiveTheMemoryBack) {
   PageRuns pages;
   EXPECT_FALSE(arena_->Allocate("space", arena_->free_pages() + 1, pages));
   store_.Clear();
-  EXPECT_EQ(store_.room().free, kMemory);
+  EXPECT_EQ(store_.room_maker().room().free, kMemory);
   EXPECT_EQ(store_.stats().used, 0U);
   Put(kMemory);
 }
@@ -69,7 +70,7 @@ TEST_F(Loans, TheDrivesBuffersAreNotTakenForRecords) {
   ASSERT_GE(storage::BlockBuffer::PooledBytes(), 80 * kMiB);
   now_ += 10s;
   store_.Clear();
-  EXPECT_EQ(store_.room().free, kMemory);
+  EXPECT_EQ(store_.room_maker().room().free, kMemory);
 }
 
 TEST_F(Loans, AttributesDoNotGetWhatTheHeapKeepsForSmallObjects) {

@@ -1,10 +1,12 @@
-#include "node/store_disk.h"
-
 #include <filesystem>
 #include <fstream>
 
 #include "node/restart/kept_memory.h"
 #include "node/serve/short_requests.h"
+#include "node/store/disk.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
+#include "node/store/use_reports.h"
 #include "node/store_with_disk.h"
 #include "wire/fields.h"
 
@@ -144,15 +146,15 @@ TEST_F(StoreWithDisk, AKeeperDoesNotVouchForADriveWhoseWritesHang) {
   RW_CHECK(holding.has_value());
   const Spare spare{holding->version, holding->key_hash ^ StableHash(holding->digest)};
   Tick(20);
-  EXPECT_TRUE(store_->WillKeep(spare));
+  EXPECT_TRUE(store_->spares().WillKeep(spare));
   while (drives_[0]->pending.empty()) PutAlone();
   while (drives_[0]->pending.at(0).first.empty()) drives_[0]->RunOne(0);
   stalled_ = drives_[0];
   Tick(20);
-  EXPECT_FALSE(store_->WillKeep(spare));
+  EXPECT_FALSE(store_->spares().WillKeep(spare));
   stalled_ = nullptr;
   Tick(1);
-  EXPECT_TRUE(store_->WillKeep(spare));
+  EXPECT_TRUE(store_->spares().WillKeep(spare));
 }
 
 TEST_F(StoreWithDisk, FailedWritesAndReadsCostOnlyHits) {
@@ -264,14 +266,14 @@ TEST_F(StoreWithDisk, AnObjectThatIsReadNowAndThenOutlivesTheLog) {
 TEST_F(StoreWithDisk, SparesAreShedAndNotSavedAndTheDiskMayBeAKeeper) {
   Start(4 * kMiB, 64 * kMiB);
   const uint64_t kept = Put(), spare = Put();
-  ASSERT_TRUE(store_->MakeSpare(VersionFor(spare), "keeper"));
+  ASSERT_TRUE(store_->spares().MakeSpare(VersionFor(spare), "keeper"));
   PushOut(kept);
-  const std::vector<Spare> offers = store_->TakeOffers("keeper");
+  const std::vector<Spare> offers = store_->spares().TakeOffers("keeper");
   ASSERT_EQ(offers.size(), 1U);
-  store_->Shed("keeper", {VersionFor(spare)}, kNever);
+  store_->spares().Shed("keeper", {VersionFor(spare)}, kNever);
   EXPECT_FALSE(Has(spare));
   const Holding holding = *store_->Find(VersionFor(kept));
-  EXPECT_TRUE(store_->WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)}));
+  EXPECT_TRUE(store_->spares().WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)}));
 }
 
 TEST_F(StoreWithDisk, ObjectsOfAnySizeThatAreUsedInAnyWayOutliveTheLog) {
@@ -304,7 +306,7 @@ TEST_F(StoreWithDisk, ReadingAFullDriveThroughEvictsNothingAndKeepsNoNewObjectOf
 TEST_F(StoreWithDisk, RepairsFillTheDriveAndEvictNothing) {
   Start(4 * kMiB, 64 * kMiB);
   while (puts_ < 100) Put();
-  for (cause_ = Arrival::kRepair; store_->room().free >= kSize + 4096;) Put();
+  for (cause_ = Arrival::kRepair; store_->room_maker().room().free >= kSize + 4096;) Put();
   EXPECT_GT(store_->stats().object_bytes, 56 * kMiB);
   EXPECT_EQ(store_->stats().evictions, 0U);
 }
@@ -917,7 +919,7 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
       if (hangs) RunPostsOfStalled();
       if (tries < 10) continue;  // Until the node has noticed.
       const Version next = VersionFor(puts_);
-      store_->OfferForRepair(next, kSize);
+      store_->room_maker().OfferForRepair(next, kSize);
       Pin trial = store_->Begin(KeyFor(puts_), next, kSize, cause_);
       const bool fits = trial && store_->Grow(next, *trial, kSize, cause_);
       if (trial) store_->Withdraw(next, std::exchange(trial, nullptr));
@@ -1133,7 +1135,7 @@ TEST_F(StoreWithDisk, AnObjectThatIsReadInMemoryKeepsItsPlaceOnTheDrive) {
   for (int i = 0; i < 3; ++i) store_->Open(VersionFor(0), Store::kRead), RunDrives();
   for (int i = 0; i < 1000; ++i, now_ += 1min) {
     ASSERT_FALSE(store_->Open(VersionFor(0), Store::kRead).on_disk);
-    store_->TakeUsage();
+    store_->uses().TakeUsage();
     Put();
   }
   Label();

@@ -8,6 +8,8 @@
 #include <thread>
 
 #include "node/control/inventory.h"
+#include "node/store/room_maker.h"
+#include "node/store/use_reports.h"
 #include "storage/fifo_policy.h"
 #include "wire/fields.h"
 
@@ -59,11 +61,11 @@ TEST_F(StoreTest, OnlyFrequentReadsAreReportedEarlyAndEachReadOnce) {
     return reads;
   };
   for (const uint64_t number : {1, 2, 2, 2}) store_->Open(VersionFor(number), Store::kRead);
-  EXPECT_EQ(reads_in(store_->TakeFrequentUsage()), (Reads{{KeyFor(2), 3}}));
-  EXPECT_EQ(reads_in(store_->TakeFrequentUsage()), Reads());
+  EXPECT_EQ(reads_in(store_->uses().TakeFrequentUsage()), (Reads{{KeyFor(2), 3}}));
+  EXPECT_EQ(reads_in(store_->uses().TakeFrequentUsage()), Reads());
   store_->Open(VersionFor(2), Store::kRead);
-  EXPECT_EQ(reads_in(store_->TakeUsage()), (Reads{{KeyFor(1), 1}, {KeyFor(2), 1}}));
-  EXPECT_EQ(reads_in(store_->TakeFrequentUsage()), Reads());
+  EXPECT_EQ(reads_in(store_->uses().TakeUsage()), (Reads{{KeyFor(1), 1}, {KeyFor(2), 1}}));
+  EXPECT_EQ(reads_in(store_->uses().TakeFrequentUsage()), Reads());
 }
 
 TEST_F(StoreTest, AnObjectIsTheSameEachTimeItIsOpened) {
@@ -85,7 +87,7 @@ TEST_F(StoreTest, ARepairFitsInTheRoomThatWasReported) {
   Start(kMiB);
   for (uint64_t number = 1; number < 40; ++number) {
     ASSERT_TRUE(Put(number, 100));
-    const uint64_t room = store_->room().free;
+    const uint64_t room = store_->room_maker().room().free;
     const Pin object = store_->Begin(KeyFor(0), VersionFor(0), room, Arrival::kRepair);
     ASSERT_TRUE(object && store_->Grow(VersionFor(0), *object, room, Arrival::kRepair)) << room;
     store_->Drop(KeyFor(0), VersionFor(0));

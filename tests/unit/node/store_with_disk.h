@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/part_checker.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 #include "storage/fake_drive.h"
 
 namespace rangewell::node {

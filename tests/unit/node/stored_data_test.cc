@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "node/restart/kept_memory.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 #include "storage/fake_drive.h"
 
 namespace rangewell::node {

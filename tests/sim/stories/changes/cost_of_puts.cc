@@ -1,6 +1,7 @@
 // The messages that a put takes.
 #include <fmt/format.h>
 
+#include "node/store/spare_offers.h"
 #include "stories/messages.h"
 #include "stories/story.h"
 
@@ -18,7 +19,9 @@ TEST_P(CostOfPuts, EachHolderGetsThreeOrders) {
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", GetParam() % 2 == 0 ? 3000 : kSize, 30s)).yes);
   sim->RunFor(100ms);
   EXPECT_EQ(Messages("order"), orders + 6);
-  const auto has_spare = [&](Program* node) { return node->node->store().IsSpare(Latest("k").version); };
+  const auto has_spare = [&](Program* node) {
+    return node->node->store().spares().IsSpare(Latest("k").version);
+  };
   EXPECT_EQ(std::ranges::count_if(Holders("k"), has_spare), 1);
 }
 

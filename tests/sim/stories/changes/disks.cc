@@ -1,7 +1,7 @@
 // A node that starts from a disk keeps its objects, and no disk brings back one that was removed or replaced.
 #include "meta/log/cell_checksum.h"
 #include "meta/log/ledger_keys.h"
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 #include "stories/ledger/overflow.h"
 #include "stories/story.h"
 #include "wire/fields.h"

@@ -1,4 +1,5 @@
 // An object is a miss once its ttl has passed, wherever its copies have got to, and not before.
+#include "node/store/expirer.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -85,10 +86,11 @@ TEST_P(Expiry, ManyAtOnceAreFreedAndAreReportedAtTheOwnersPace) {
   EXPECT_CODE(Read("k", 1), kMiss);
   EXPECT_CODE(Read("stays", 1), kOk);
   node::Store& store = node.node->store();
-  EXPECT_NE(store.SweepExpired(200), kNever) << "the news of over 200 should still have been waiting";
+  EXPECT_NE(store.expirer().SweepExpired(200), kNever)
+      << "the news of over 200 should still have been waiting";
   Heal();
   sim->RunFor(3s);
-  EXPECT_EQ(store.SweepExpired(0), kNever);
+  EXPECT_EQ(store.expirer().SweepExpired(0), kNever);
 }
 
 TEST_P(Expiry, ASilentHolderDelaysNoMiss) {

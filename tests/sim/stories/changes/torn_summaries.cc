@@ -1,5 +1,5 @@
 // The seeds' objects are so large that a segment's summary is one block, which no loss of power can tear.
-#include "node/store_disk.h"
+#include "node/store/disk.h"
 #include "storage/disk/disk_tier.h"
 #include "stories/story.h"
 

@@ -1,4 +1,5 @@
 // A replica that was evicted is not made again, whatever else has happened to its replica set.
+#include "node/store/quota_account.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -48,7 +49,7 @@ class NoRepair : public Story {
 
   // All that it has in memory.
   static void Evict(Program& node) {
-    while (!node.node->store().Trim(MarkOfNamespace(kNamespace), UINT64_MAX, 1)) continue;
+    while (!node.node->store().quotas().Trim(MarkOfNamespace(kNamespace), UINT64_MAX, 1)) continue;
   }
 
   void ExpectNoMoreRepairs() {

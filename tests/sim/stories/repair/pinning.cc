@@ -1,4 +1,6 @@
 // A pinned object stays in memory through floods and faults, and pins keep no put out.
+#include "node/store/pinning.h"
+
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -95,8 +97,9 @@ TEST_P(Pinning, ADrainHandsItToAHolderThatWasAway) {
   EXPECT_CODE(Pin("k"), kOk);
   sim->Resume(away);
   sim->AwaitServing();
-  away.node->store().PinFor(Latest("k").version, 0s, 0);  // The order may have waited in its socket.
-  Slow(leaver.id(), sim->AddNode(kMemory).id(), 20ms);    // So the copy goes by the holder that has no pin.
+  away.node->store().pinning().PinFor(Latest("k").version, 0s,
+                                      0);               // The order may have waited in its socket.
+  Slow(leaver.id(), sim->AddNode(kMemory).id(), 20ms);  // So the copy goes by the holder that has no pin.
   sim->AwaitServing();
   Drain(leaver);
   Flood();

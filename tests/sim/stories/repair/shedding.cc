@@ -1,4 +1,6 @@
 // Spare replicas, and what a full pool keeps.
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -7,7 +9,9 @@ namespace {
 constexpr uint64_t kObjectsPerNode = 20;
 constexpr uint64_t kSmallNode = kObjectsPerNode * 200 * 1024;
 
-bool IsSpare(Program* node, const Tenure& tenure) { return node->node->store().IsSpare(tenure.version); }
+bool IsSpare(Program* node, const Tenure& tenure) {
+  return node->node->store().spares().IsSpare(tenure.version);
+}
 
 struct Pair {
   Program* keeper;
@@ -60,7 +64,7 @@ void Squeeze(Program& node) {
 
 // As an owner whose news is out of date would.
 void MakeSpare(Program& node, const Tenure& tenure, const Program& keeper) {
-  ASSERT_TRUE(node.node->store().MakeSpare(tenure.version, keeper.address));
+  ASSERT_TRUE(node.node->store().spares().MakeSpare(tenure.version, keeper.address));
 }
 
 // So that no repair makes the spare a spare again.
@@ -201,7 +205,7 @@ TEST_P(Story, TwoSparesThatRelyOnEachOtherBothStay) {
   Squeeze(*spare), Squeeze(*keeper);
   sim->RunFor(2s);
   EXPECT_EQ(Holders("k").size(), 2);
-  keeper->node->store().Keep(Latest("k").version);
+  keeper->node->store().spares().Keep(Latest("k").version);
 }
 
 // While the yes is on its way the two swap roles, the keeper sheds, and the asker is made a spare again.
@@ -212,7 +216,7 @@ TEST_P(Story, AYesCountsOnlyIfTheAskerHasBeenASpareEverSince) {
   Squeeze(*spare);
   node::Store& asker = spare->node->store();
   const std::vector<node::Spare> asked = asker.TakeOffers(keeper->address);
-  ASSERT_TRUE(keeper->node->store().WillKeep(asked.at(0)));
+  ASSERT_TRUE(keeper->node->store().spares().WillKeep(asked.at(0)));
   asker.Keep(Latest("k").version);
   MakeSpare(*keeper, Latest("k"), *spare);
   Squeeze(*keeper);
@@ -253,7 +257,7 @@ TEST_P(Story, AKeeperDoesNotVouchForItsNextVictim) {
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
   node::Store& store = keeper->node->store();
   const Version version{1, 1};
-  const node::Pin ballast = store.Begin("default/ballast", version, store.room().free);
+  const node::Pin ballast = store.Begin("default/ballast", version, store.room_maker().room().free);
   ASSERT_TRUE(store.Grow(version, *ballast, ballast->size()));
   Squeeze(*spare);
   sim->RunFor(300ms);

@@ -1,9 +1,7 @@
-// How a Store gives up spares: it offers one, and sheds it when its keeper has said that it keeps its own.
-//
-// Two holders cannot both shed. A keeper says yes only while its replica is no spare, and a yes counts only
-// if the asker's has been a spare since the question. So questions get later along every chain of reliance,
-// which therefore has an end. That needs no owner and no clock. See journal/asking-the-keeper.md.
-#include "node/store_disk.h"
+#include "node/store/spare_offers.h"
+
+#include "node/store/disk.h"
+#include "node/store/room_maker.h"
 
 namespace rangewell::node {
 namespace {
@@ -16,11 +14,11 @@ uint64_t FingerprintOf(const Replica& replica) { return replica.key_hash() ^ Sta
 
 }  // namespace
 
-bool Store::WillKeep(const Spare& spare) {
-  const size_t room_left = room().with_spares / arena_->page_size();
+bool Store::SpareOffers::WillKeep(const Spare& spare) {
+  const size_t room_left = store_.room_maker().room().with_spares / arena_->page_size();
   std::lock_guard lock(mutex_);
-  const Replica* replica = FindPublished(spare.version);
-  if (draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
+  const Replica* replica = store_.FindPublished(spare.version);
+  if (store_.draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
   if (replica->client_pinned && replica->memory != nullptr)
     return leases_.Cover(replica->key_hash(), hooks_.now());
   const storage::DiskPin copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
@@ -30,9 +28,9 @@ bool Store::WillKeep(const Spare& spare) {
   return replica->keeper == 0 && !next_victim && leases_.Cover(replica->key_hash(), hooks_.now());
 }
 
-bool Store::IsInTouch(const Version& version) {
+bool Store::SpareOffers::IsInTouch(const Version& version) {
   std::lock_guard lock(mutex_);
-  const Replica* replica = FindPublished(version);
+  const Replica* replica = store_.FindPublished(version);
   if (replica == nullptr) return false;
   const Time now = hooks_.now();
   const auto granted_within = [&](Duration span) {
@@ -45,22 +43,22 @@ bool Store::IsInTouch(const Version& version) {
   return granted_within(kInTouchFor);
 }
 
-bool Store::MakeSpare(const Version& version, const std::string& keeper) {
+bool Store::SpareOffers::MakeSpare(const Version& version, const std::string& keeper) {
   std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
+  Replica* replica = store_.FindPublished(version);
   // One that has left memory, or is about to, has nothing more to give.
   if (replica != nullptr && InPolicy(*replica)) spares_.Make(*replica, keeper);
   return replica != nullptr;
 }
 
-bool Store::Keep(const Version& version) {
+bool Store::SpareOffers::Keep(const Version& version) {
   std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
+  Replica* replica = store_.FindPublished(version);
   if (replica != nullptr) spares_.Keep(*replica);
   return replica != nullptr;
 }
 
-void Store::KeepSpares(const std::set<uint32_t>& shards) {
+void Store::SpareOffers::KeepSpares(const std::set<uint32_t>& shards) {
   for (const uint32_t shard : shards) {
     for (std::optional next = Version(); next;) {
       std::lock_guard lock(mutex_);
@@ -71,13 +69,13 @@ void Store::KeepSpares(const std::set<uint32_t>& shards) {
   }
 }
 
-bool Store::IsSpare(const Version& version) const {
+bool Store::SpareOffers::IsSpare(const Version& version) const {
   std::lock_guard lock(mutex_);
   const Replica* replica = index_.Find(version);
   return replica != nullptr && replica->keeper != 0;
 }
 
-std::vector<Spare> Store::TakeOffers(const std::string& address) {
+std::vector<Spare> Store::SpareOffers::TakeOffers(const std::string& address) {
   std::lock_guard lock(mutex_);
   std::vector<Spare> spares;
   for (const Replica* spare : spares_.Ask(address, kMaxSparesPerQuestion))
@@ -85,7 +83,7 @@ std::vector<Spare> Store::TakeOffers(const std::string& address) {
   return spares;
 }
 
-void Store::Shed(const std::string& address, const std::set<Version>& kept, Time good_until) {
+void Store::SpareOffers::Shed(const std::string& address, const std::set<Version>& kept, Time good_until) {
   while (true) {
     std::lock_guard lock(mutex_);  // The pages are freed under it, so that they always count as room.
     const auto asked = spares_.NextAsked(address);
@@ -97,31 +95,56 @@ void Store::Shed(const std::string& address, const std::set<Version>& kept, Time
     } else if (!needed || memory_.IsPinned(spare)) {
       spares_.EndOffer(spare);
     } else {
-      ++stats_.sheds;
-      Lose(spare, ReplicaEvent::kShed, *cause);
+      ++sheds_;
+      store_.Lose(spare, ReplicaEvent::kShed, *cause);
     }
   }
 }
 
-void Store::EndOffersForRepair() {
+void Store::SpareOffers::BeginOffersForRepair(const Version& repaired) {
+  std::lock_guard lock(mutex_);
+  offering_for_ = repaired;
+}
+
+void Store::SpareOffers::EndOffersForRepair() {
   std::lock_guard lock(mutex_);
   offering_for_.reset();
 }
 
-void Store::NoteSilence(const std::string& address) {
+void Store::SpareOffers::NoteSilence(const std::string& address) {
   std::lock_guard lock(mutex_);
   spares_.NoteSilence(address);
 }
 
-bool Store::StillDoubts(const std::string& address) {
+bool Store::SpareOffers::StillDoubts(const std::string& address) {
   std::lock_guard lock(mutex_);
   return spares_.StillDoubts(address);
 }
 
-void Store::EndDoubts(const std::string& address) {
+void Store::SpareOffers::EndDoubts(const std::string& address) {
   while (true) {
     std::lock_guard lock(mutex_);
     if (spares_.EndDoubts(address, kReplicasPerLock)) return;
+  }
+}
+
+Store::SpareOffers::Step Store::SpareOffers::OfferOldSpare(const Arrival& arrival,
+                                                           std::optional<uint64_t> mark) {
+  const Time now = hooks_.now();
+  for (size_t left = kReplicasPerLock; left > 0; --left) {
+    const auto [spare, unfinished] =
+        policy_->ChooseSpare({std::bind_front(&Store::MustStay, &store_), now, mark});
+    if (spare == nullptr) return unfinished ? Step::kUnfinished : Step::kNone;
+    if (spares_.Offer(*spare, arrival)) return Step::kDone;
+  }
+  return Step::kUnfinished;
+}
+
+bool Store::SpareOffers::OfferOldSparesUntil(const Arrival& arrival, absl::FunctionRef<bool()> enough) {
+  while (true) {
+    std::lock_guard lock(mutex_);
+    if (enough()) return true;
+    if (OfferOldSpare(arrival) == Step::kNone) return false;
   }
 }
 

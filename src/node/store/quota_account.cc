@@ -1,13 +1,8 @@
-// How a Store keeps a namespace to its quota. See journal/quotas-and-disks.md.
-//
-// A quota counts what is in memory, so a promotion adds to it, and so does a copy of a replica that was on a
-// disk. Neither may cost an object. Such replicas therefore *yield*: they cease to count without being lost,
-// and the pool evicts for a quota only when no node has one left. Once the pool has no disk and nothing is
-// waived, copies no longer yield to puts.
-//
-// A copy that has yielded is as good as on a disk, even while no drive has room for it: no put evicts it for
-// the quota. Only a lower quota makes it count again.
-#include "node/store_disk.h"
+#include "node/store/quota_account.h"
+
+#include "node/store/disk.h"
+#include "node/store/pinning.h"
+#include "node/store/room_maker.h"
 
 namespace rangewell::node {
 namespace {
@@ -18,7 +13,7 @@ uint64_t SizeToReport(const Replica* replica) {
 
 }  // namespace
 
-void Store::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
+void Store::QuotaAccount::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
   std::lock_guard lock(mutex_);
   Quota& quota = quotas_[mark];
   quota.bytes = bytes;
@@ -30,44 +25,54 @@ void Store::NoteQuota(uint64_t mark, uint64_t bytes, uint64_t lowered) {
 }
 
 // It may only be passing to another server, which gives the same lowering.
-void Store::ForgetQuota(uint64_t mark) {
+void Store::QuotaAccount::ForgetQuota(uint64_t mark) {
   std::lock_guard lock(mutex_);
   Quota& quota = quotas_[mark];
   quota.bytes = 0;
   if (!quota.recounting) quotas_.erase(mark);
 }
 
-void Store::NoteQuotasRevision(uint64_t revision) {
+void Store::QuotaAccount::NoteQuotasRevision(uint64_t revision) {
   std::lock_guard lock(mutex_);
   quotas_revision_ = std::max(quotas_revision_, revision);
 }
 
-std::map<uint64_t, uint64_t> Store::CopiedUnder() const {
+std::map<uint64_t, uint64_t> Store::QuotaAccount::CopiedUnder() const {
   std::lock_guard lock(mutex_);
   return copied_under_;
 }
 
-void Store::SetCopiedUnder(uint64_t mark, uint64_t revision) {
+void Store::QuotaAccount::SetCopiedUnder(uint64_t mark, uint64_t revision) {
   std::lock_guard lock(mutex_);
   copied_under_[mark] = revision;
 }
 
-void Store::AddCopy(Replica& replica) {
+void Store::QuotaAccount::Add(Replica& replica) {
+  if (replica.charge != Charge::kFull) AddCopy(replica);
+  if (replica.charge == Charge::kCopy) yielding_.Add(replica);
+}
+
+void Store::QuotaAccount::Remove(const Replica& replica) {
+  if (replica.charge != Charge::kFull) RemoveCopy(replica);
+  yielding_.Remove(replica);
+}
+
+void Store::QuotaAccount::AddCopy(Replica& replica) {
   copies_.Add(replica);
   replica.charge == Charge::kWaived ? waived_.Add(replica) : waived_.Remove(replica);
   copied_under_.emplace(replica.mark(), quotas_revision_);
 }
 
-void Store::RemoveCopy(const Replica& replica) {
+void Store::QuotaAccount::RemoveCopy(const Replica& replica) {
   copies_.Remove(replica);
   waived_.Remove(replica);
   if (copies_.Oldest(replica.mark()) == nullptr) copied_under_.erase(replica.mark());
 }
 
 // It can never fit, so nothing should be evicted to make room for it.
-Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
+Replica* Store::QuotaAccount::FindOversized(uint64_t mark, const Quota& quota) const {
   for (const Version& version : namespaces_.LargestInMemory(mark, quota.bytes / kMaxReplicas)) {
-    Replica* replica = FindPublished(version);
+    Replica* replica = store_.FindPublished(version);
     if (replica->charge == Charge::kFull && !replica->client_pinned &&
         quota.IsExceededBy(replica->size, replica->origin()))
       return replica;
@@ -75,7 +80,7 @@ Replica* Store::FindOversized(uint64_t mark, const Quota& quota) const {
   return nullptr;
 }
 
-void Store::SetCharge(Replica& replica, Charge charge) {
+void Store::QuotaAccount::SetCharge(Replica& replica, Charge charge) {
   namespaces_.SetCharge(replica, charge);
   charge == Charge::kFull ? RemoveCopy(replica) : AddCopy(replica);
   if (charge == Charge::kCopy) yielding_.Add(replica);
@@ -83,13 +88,13 @@ void Store::SetCharge(Replica& replica, Charge charge) {
   if (replica.outgoing) disk_->tier().NoteCharge(replica);
 }
 
-bool Store::CanGoToADrive(const Replica& replica) const {
+bool Store::QuotaAccount::CanGoToADrive(const Replica& replica) const {
   if (disk_->tier().Open(replica)) return disk_->CanLeaveMemory(replica);
   return storage::EvictionPolicy::Is(replica, Kind::kSavable) &&
          disk_->tier().FreeBytes(arena_->page_size()) >= replica.size;
 }
 
-bool Store::SaveWaived(uint64_t mark) {
+bool Store::QuotaAccount::SaveWaived(uint64_t mark) {
   if (!disk_) return true;
   for (size_t left = kReplicasPerLock; left > 0; --left) {
     Pin demoted;  // Freed after the lock is released.
@@ -104,14 +109,14 @@ bool Store::SaveWaived(uint64_t mark) {
   return false;
 }
 
-Store::QuotaVictim Store::ChooseForQuota(uint64_t mark, bool for_puts) {
+Store::QuotaAccount::Victim Store::QuotaAccount::ChooseForQuota(uint64_t mark, bool for_puts) {
   Replica* replica = for_puts && !disk_ ? nullptr : yielding_.Oldest(mark);
   if (replica != nullptr) return {.replica = replica, .yields = true, .goes_first = true};
   if (Replica* oversized = FindOversized(mark, quotas_[mark]))
     return {.replica = oversized, .goes_first = true};
-  if (disk_) replica = disk_->tier().OldestOutgoing(mark, std::bind_front(&Store::MustStay, this));
+  if (disk_) replica = disk_->tier().OldestOutgoing(mark, std::bind_front(&Store::MustStay, &store_));
   if (replica == nullptr) {
-    const auto [chosen, unfinished] = ChooseVictim(mark, {}, Kind::kNotExempt);
+    const auto [chosen, unfinished] = store_.room_maker().ChooseVictim(mark, {}, Kind::kNotExempt);
     if (chosen == nullptr) return {.unfinished = unfinished};
     replica = chosen;
   }
@@ -120,11 +125,12 @@ Store::QuotaVictim Store::ChooseForQuota(uint64_t mark, bool for_puts) {
 
 // Its victims are not saved to a drive, where they would take others' room. Nor do their ages count, since
 // those say whether the pool is too small.
-std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step, TrimScope scope) {
+std::optional<QuotaUse> Store::QuotaAccount::Trim(uint64_t mark, uint64_t gone, uint64_t step,
+                                                  TrimScope scope) {
   for (size_t left = kReplicasPerLock; left > 0; --left) {
     Pin victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
-    EndClientPins();
+    store_.pinning().EndClientPins();
     Quota& quota = quotas_[mark];
     if (Replica* copy = quota.recounting ? copies_.Oldest(mark) : nullptr) {
       SetCharge(*copy, Charge::kFull);
@@ -139,12 +145,12 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
     }
     const Time now = hooks_.now();
     QuotaUse use{namespaces_.CountedBytes(mark), namespaces_.BytesGone(mark)};
-    QuotaVictim next = ChooseForQuota(mark, scope.for_puts);
+    Victim next = ChooseForQuota(mark, scope.for_puts);
     if (next.replica != nullptr && (next.goes_first || !scope.only_yielding) && use.gone < gone &&
         use.gone + next.replica->size <= gone) {
       if (!next.goes_first && next.replica->BeingRead(now))
         left = 1;  // Choosing it took a pass over all others.
-      victim = next.yields ? Yield(*next.replica) : DemoteOrLose(*next.replica, {});
+      victim = next.yields ? Yield(*next.replica) : store_.DemoteOrLose(*next.replica, {});
       continue;
     }
     if (!scope.for_puts && yielding != nullptr) next = ChooseForQuota(mark, /*for_puts=*/true);
@@ -161,7 +167,7 @@ std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step,
 }
 
 // A copy that no drive has room for stays in memory, as a surplus copy does.
-Pin Store::Yield(Replica& replica) {
+Pin Store::QuotaAccount::Yield(Replica& replica) {
   if (disk_ && disk_->CanLeaveMemory(replica)) {
     if (InPolicy(replica)) disk_->tier().NoteUse(replica);  // A drive does not hear of uses in memory.
     return disk_->Demote(replica);

@@ -1,5 +1,7 @@
 // How a Store takes memory from transfers under way, when a put can get no other.
-#include "node/store.h"
+#include "node/store/pinning.h"
+#include "node/store/resizer.h"
+#include "node/store/room_maker.h"
 #include "storage/eviction/fair_share.h"
 #include "storage/eviction/preemption.h"
 
@@ -8,7 +10,7 @@ namespace rangewell::node {
 // Sealed replicas give their memory up at once. The rest do when their connections have been closed, which is
 // in time for the writer's next attempt. A published replica stays: it can then be moved, or evicted in its
 // turn.
-void Store::Preempt(const Arrival& arrival, size_t page_count) {
+void Store::RoomMaker::Preempt(const Arrival& arrival, size_t page_count) {
   if (arrival.cause == Arrival::kRepair) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
@@ -31,9 +33,9 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
   const std::vector<size_t> chosen = storage::ChooseToPreempt(holds, {arrival.version, page_count});
   for (size_t i : chosen) {
     objects[i]->Preempt();
-    ++stats_.preemptions;
-    Replica* listed = FindFilledBy(holds[i].version, objects[i].get());
-    if (listed != nullptr && listed->stage < Stage::kPrepared) Unlist(*listed);
+    ++preemptions_;
+    Replica* listed = store_.FindFilledBy(holds[i].version, objects[i].get());
+    if (listed != nullptr && listed->stage < Stage::kPrepared) store_.Unlist(*listed);
   }
   if (!chosen.empty()) hooks_.on_preempted();
 }
@@ -41,8 +43,8 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
 // Overlapping reads keep an object pinned for as long as they go on, and must not keep puts out. So readers
 // lose what has gone already, then relays, and then the least read replicas. The memory comes in time for the
 // writer's next attempt.
-void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
-  if (arrival.cause == Arrival::kRepair || IsShrinking()) return;
+void Store::RoomMaker::EvictInUse(const Arrival& arrival, size_t page_count) {
+  if (arrival.cause == Arrival::kRepair || store_.resizer().IsShrinking()) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();
@@ -52,7 +54,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   if (enough()) return;
 
   // What is not pinned goes first, and in the usual way, as the writer's bytes arrive.
-  pages += published_pages_, overhead = memory_.lingering_overhead();
+  pages += store_.published_pages_, overhead = memory_.lingering_overhead();
   std::multimap<double, Version> by_reads;
   for (const Replica* replica : memory_.Held()) {
     overhead += replica->overhead;
@@ -60,7 +62,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     pages -= replica->pages;
     if (replica->reads() != nullptr) by_reads.emplace(replica->reads()->recent(now), replica->version);
   }
-  pages -= std::min<size_t>(pages, client_pins_.cost() / arena_->page_size());
+  pages -= std::min<size_t>(pages, store_.pinning().cost() / arena_->page_size());
   for (auto& lingering : memory_.lingering()) {
     const Pin& object = objects.emplace_back(lingering.object.lock());
     if (!object) overhead -= lingering.overhead;
@@ -78,7 +80,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   std::vector<Replica*> victims;
   for (const auto& [reads, version] : by_reads) {
     if (enough()) break;
-    Replica* replica = FindPublished(version);
+    Replica* replica = store_.FindPublished(version);
     if (replica == nullptr || replica->memory == nullptr || replica->client_pinned ||
         storage::PutsGiveWayTo(*replica, namespaces_, memory_, index_.Find(arrival.version)) ||
         objects.emplace_back(memory_.Open(*replica))->viewed())
@@ -87,7 +89,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     pages += replica->pages, overhead -= std::min<size_t>(overhead, replica->overhead);
   }
   if (!enough()) victims.clear();  // The put would be refused all the same.
-  for (Replica* victim : victims) Evict(*victim, arrival)->Preempt();
+  for (Replica* victim : victims) store_.Evict(*victim, arrival)->Preempt();
   hooks_.on_preempted();  // Also for the readers of relays that have been given up.
 }
 

@@ -1,5 +1,7 @@
 // How a Store takes in what its drives hold, and sets that aside while a drive does not answer.
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/expirer.h"
+#include "node/store/quota_account.h"
 
 namespace rangewell::node {
 namespace {
@@ -78,7 +80,7 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
     replica->stage = Stage::kPublished;
     store_.stats_.object_bytes += replica->size;
     store_.namespaces_.Add(*replica);
-    store_.ExpectExpiry(*replica);
+    store_.expirer().ExpectExpiry(*replica);
   } else if (!IsOfTheSamePut(*replica, holding)) {
     return;
   }
@@ -87,7 +89,7 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
     copy->manifest = object->manifest();
   tier_.Adopt(*replica, std::move(copy), rank);
   if (tier_.Open(*replica)) NoteSharing(*replica);
-  if (replica->memory != nullptr) store_.yielding_.Add(*replica);
+  if (replica->memory != nullptr) store_.quotas().LetYield(*replica);
   if (InPolicy(*replica) && tier_.Open(*replica)) store_.back_in_memory_.Add(*replica);
   if (rank > 0 && (knows_age || replica->memory != nullptr)) tier_.NoteUse(*replica);
   KeepToAllowance({holding.version});

@@ -1,7 +1,11 @@
-// How a Store makes room. A put takes it from relays, spares and at last any replica, but waits for a drive
-// to save that first. A repair takes only free memory, and that of old spares and of replicas that a drive
-// has.
-#include "node/store_disk.h"
+#include "node/store/room_maker.h"
+
+#include "node/store/disk.h"
+#include "node/store/pinning.h"
+#include "node/store/quota_account.h"
+#include "node/store/resizer.h"
+#include "node/store/spare_offers.h"
+#include "node/store/use_reports.h"
 #include "storage/eviction/fair_share.h"
 
 namespace rangewell::node {
@@ -17,8 +21,6 @@ constexpr int kTrimmingOneIn = 500;
 constexpr Duration kMinBetweenTrims = 2s;
 constexpr size_t kMaxNamespacesSearched = 8;
 constexpr Duration kPlacesLastFor = 1s;  // In the order of age, for replicas that are read again and again.
-constexpr Duration kFreshFor = 2s;
-constexpr Duration kAskForUsesEvery = 100ms;
 
 // A put makes room for a few more of its size, so that the questions to keepers and the reports to owners
 // share their messages.
@@ -38,19 +40,43 @@ size_t PagesOfPut(storage::Index& index, const Arrival& arrival, size_t more) {
 
 }  // namespace
 
-bool Store::CouldFit(size_t page_count) const {
-  if (arena_->free_pages() >= page_count) return true;
-  std::lock_guard lock(mutex_);
-  return arena_->free_pages() + relays_.pages() + published_pages_ >= page_count;
+bool Store::RoomMaker::Admit(const Arrival& arrival, size_t page_count) {
+  SettleLoans();
+  if (CouldFit(page_count)) return true;
+  Preempt(arrival, page_count);
+  if (CouldFit(page_count)) return true;
+  EvictInUse(arrival, page_count);
+  return false;
 }
 
-bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count, PageRuns& pages,
-                     Awaited& awaited, InTheWay* in_the_way) {
+bool Store::RoomMaker::TakePages(const Arrival& arrival, const StoredObject& object, uint64_t bytes,
+                                 PageRuns& pages, Awaited& awaited) {
+  const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
+  if (MakeRoom(arrival, object.name_space(), page_count, pages, awaited)) return true;
+  if (awaited.keepers || awaited.saves) return false;
+  const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
+  Preempt(arrival, pages_to_come);
+  InTheWay in_the_way;
+  if (MakeRoom(arrival, object.name_space(), page_count, pages, awaited, &in_the_way)) return true;
+  if (awaited.keepers || awaited.saves) return false;
+  EvictInUse(arrival, pages_to_come);
+  ClearTheWay(in_the_way, awaited);
+  return false;
+}
+
+bool Store::RoomMaker::CouldFit(size_t page_count) const {
+  if (arena_->free_pages() >= page_count) return true;
+  std::lock_guard lock(mutex_);
+  return arena_->free_pages() + relays_.pages() + store_.published_pages_ >= page_count;
+}
+
+bool Store::RoomMaker::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
+                                PageRuns& pages, Awaited& awaited, InTheWay* in_the_way) {
   std::lock_guard making_room(room_mutex_);
   awaited.keepers = awaited.saves = false;
   if (!CouldFit(page_count)) return false;
-  if (std::lock_guard lock(mutex_); client_pins_.cost() > 0)
-    EndClientPins(PagesOfPut(index_, arrival, page_count));
+  if (std::lock_guard lock(mutex_); store_.pinning().cost() > 0)
+    store_.pinning().EndClientPins(PagesOfPut(index_, arrival, page_count));
   // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
   // reserve.
   if (arrival.cause == Arrival::kRepair && arena_->PagesFor(room().free) < page_count) return false;
@@ -73,20 +99,21 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
 }
 
 // What the relays leave of their reserve serves as the puts' too.
-bool Store::WillHaveRoomFor(size_t page_count) const {
+bool Store::RoomMaker::WillHaveRoomFor(size_t page_count) const {
   std::lock_guard lock(mutex_);
   const size_t for_relays = relays_.reserve() - std::min(relays_.pages(), relays_.reserve());
-  const size_t for_puts = spares_.bytes() > 0 ? arena_->page_count() / kReserveOneIn : 0;
-  return arena_->free_pages() + spares_.leaving_pages() >= page_count + std::max(for_relays, for_puts);
+  const size_t for_puts = store_.spares().bytes() > 0 ? arena_->page_count() / kReserveOneIn : 0;
+  return arena_->free_pages() + store_.spares().leaving_pages() >=
+         page_count + std::max(for_relays, for_puts);
 }
 
-bool Store::WithinAllowance(size_t extra) {
+bool Store::RoomMaker::WithinAllowance(size_t extra) {
   const auto used = [&] { return allowance_.used() + memory_.lingering_overhead(); };
   if (used() >= allowance_.limit()) memory_.SweepLingering();
   return used() < allowance_.limit() + extra;
 }
 
-bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
+bool Store::RoomMaker::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
   std::unique_lock lock(mutex_);
   const auto give_up_one = [&](bool may_offer) {
     lock.unlock();
@@ -94,7 +121,7 @@ bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
     lock.lock();
     return given_up;
   };
-  while (!WithinAllowance(spares_.leaving_overhead())) {
+  while (!WithinAllowance(store_.spares().leaving_overhead())) {
     if (!give_up_one(/*may_offer=*/true)) return false;
   }
   while (!WithinAllowance(allowance_.limit() / kReserveOneIn)) {
@@ -104,43 +131,31 @@ bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
   return true;
 }
 
-// Evicting what is being sent would free nothing.
-bool Store::MustStay(const Replica& replica) const { return replica.leaving || memory_.IsPinned(replica); }
-
-storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark, const Arrival& arrival,
-                                                    Kind kind) {
-  const auto must_stay = std::bind_front(&Store::MustStay, this);
+storage::EvictionPolicy::Choice Store::RoomMaker::ChooseVictim(std::optional<uint64_t> mark,
+                                                               const Arrival& arrival, Kind kind) {
+  const auto must_stay = std::bind_front(&Store::MustStay, &store_);
   const storage::EvictionPolicy::Search search{.must_stay = must_stay,
                                                .now = hooks_.now(),
                                                .mark = mark,
                                                .kind = kind,
-                                               .heard_until = uses_heard_until_};
+                                               .heard_until = store_.uses().heard_until()};
   const auto choice =
       mark ? policy_->ChooseVictim(search)
            : storage::ChooseFairly(*policy_, namespaces_, memory_, index_.Find(arrival.version), search);
-  AskForUsesIfFresh(choice.replica);
+  store_.uses().AskForUsesIfFresh(choice.replica);
   return choice;
 }
 
-// Older replicas may only seem to be read, for want of news. The next put should know.
-void Store::AskForUsesIfFresh(const Replica* victim) {
-  const Time now = hooks_.now();
-  if (victim == nullptr || now >= victim->last_used + kFreshFor || now < uses_asked_at_ + kAskForUsesEvery)
-    return;
-  uses_asked_at_ = now;
-  hooks_.on_turnover();
-}
-
 // Offers a spare, or else evicts, or at least gets nearer to one of them. False also if a save is awaited.
-bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer) {
-  if (IsShrinking()) return false;
+bool Store::RoomMaker::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer) {
+  if (store_.resizer().IsShrinking()) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  const auto must_stay = std::bind_front(&Store::MustStay, this);
+  const auto must_stay = std::bind_front(&Store::MustStay, &store_);
   const auto take = [&](Replica* replica) {
     if (replica == nullptr) return false;
     awaited.saves = disk_ && hooks_.now() < awaited.may_await_saves_until && disk_->AwaitSave(*replica);
-    if (!awaited.saves) victim = Evict(*replica, arrival);
+    if (!awaited.saves) victim = store_.Evict(*replica, arrival);
     return true;
   };
   const auto take_outgoing = [&](Among among) {
@@ -150,11 +165,11 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited,
   // Reads may have taken back all that was saved ahead. Their copies still serve until more has been.
   const auto take_recalled = [&](uint64_t mark) {
     Replica* replica = disk_->OldestBackInMemory(mark);
-    if (replica != nullptr) victim = Yield(*replica);
-    return replica != nullptr || back_in_memory_.Refresh(mark, hooks_.now() - kPlacesLastFor);
+    if (replica != nullptr) victim = store_.quotas().Yield(*replica);
+    return replica != nullptr || store_.back_in_memory_.Refresh(mark, hooks_.now() - kPlacesLastFor);
   };
   const auto give_up = [&](std::optional<uint64_t> mark) {
-    if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
+    if (may_offer && store_.spares().OfferOldSpare(arrival, mark) != SpareOffers::Step::kNone) return true;
     if (!mark && disk_ &&
         (take_outgoing(Among::kSavedOrDeclined) ||
          std::ranges::any_of(namespaces_.LargestFirst() | std::views::take(kMaxNamespacesSearched),
@@ -164,7 +179,7 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited,
     if (mark && disk_ && take(disk_->tier().OldestOutgoing(*mark, must_stay))) return true;
     const auto [replica, unfinished] = ChooseVictim(mark, arrival);
     if (replica == nullptr) return unfinished;
-    return (may_offer && spares_.Offer(*replica, arrival)) || take(replica);
+    return (may_offer && store_.spares().Offer(*replica, arrival)) || take(replica);
   };
   const bool found = lacking == Lacking::kPages
                          ? give_up(std::nullopt)
@@ -173,27 +188,7 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited,
   return (found || take_outgoing(Among::kSaving)) && !awaited.saves;
 }
 
-Store::Step Store::OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark) {
-  const Time now = hooks_.now();
-  for (size_t left = kReplicasPerLock; left > 0; --left) {
-    const auto [spare, unfinished] =
-        policy_->ChooseSpare({std::bind_front(&Store::MustStay, this), now, mark});
-    if (spare == nullptr) return unfinished ? Step::kUnfinished : Step::kNone;
-    if (spares_.Offer(*spare, arrival)) return Step::kDone;
-  }
-  return Step::kUnfinished;
-}
-
-// False if the old spares ran out first. `enough` is called under the lock.
-bool Store::OfferOldSparesUntil(const Arrival& arrival, absl::FunctionRef<bool()> enough) {
-  while (true) {
-    std::lock_guard lock(mutex_);
-    if (enough()) return true;
-    if (OfferOldSpare(arrival) == Step::kNone) return false;
-  }
-}
-
-Room Store::room() {
+Room Store::RoomMaker::room() {
   SettleLoans();
   std::lock_guard lock(mutex_);
   // The next put would evict to get the relays' reserve back.
@@ -201,30 +196,27 @@ Room Store::room() {
   const Disk::ForCopies saved = disk_ ? disk_->RoomForCopies() : Disk::ForCopies();
   const size_t unused =
       WithinAllowance(saved.overhead) ? arena_->free_pages() + relays_.pages() + saved.pages : reserve;
-  const size_t spares = policy_->PagesOfOldSpares() + spares_.leaving_pages();
+  const size_t spares = policy_->PagesOfOldSpares() + store_.spares().leaving_pages();
   const auto bytes_in = [&](size_t pages) {
     return (pages - std::min(pages, reserve)) * arena_->page_size();
   };
   return {bytes_in(unused), bytes_in(unused + spares + saved.pages_to_come)};
 }
 
-bool Store::OfferForRepair(const Version& repaired, uint64_t bytes) {
+bool Store::RoomMaker::OfferForRepair(const Version& repaired, uint64_t bytes) {
   const Room before = room();
   if (before.free >= bytes || before.with_spares < bytes) return false;
-  {
-    std::lock_guard lock(mutex_);
-    offering_for_ = repaired;
-  }
+  store_.spares().BeginOffersForRepair(repaired);
   const Arrival arrival{repaired, Arrival::kRepair};
   const bool saving = disk_ && disk_->SaveAhead(arrival, arena_->PagesFor(bytes), kForCopy);
-  return OfferOldSparesUntil(
-             arrival, [&] { return before.free + spares_.leaving_pages() * arena_->page_size() >= bytes; }) ||
-         saving;
+  return store_.spares().OfferOldSparesUntil(arrival, [&] {
+    return before.free + store_.spares().leaving_pages() * arena_->page_size() >= bytes;
+  }) || saving;
 }
 
 // A few survivors can keep much of the heap resident, so only a measurement shows what may be given back,
 // and what is left.
-void Store::SettleLoans() {
+void Store::RoomMaker::SettleLoans() {
   io::Descriptor borrowed;  // Closing it frees a slab, so it waits until the lock is released.
   std::unique_lock lock(mutex_);
   borrowed = allowance_.Borrow(relays_.reserve());

@@ -1,8 +1,10 @@
-// How a Store changes its size. To shrink, it empties a slab into the others and gives its memory back. That
-// takes free pages, which come from replicas that the caller has had moved, or in the end from evictions.
+#include "node/store/resizer.h"
+
 #include <fmt/format.h>
 
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+#include "node/store/pinning.h"
+#include "node/store/room_maker.h"
 
 namespace rangewell::node {
 namespace {
@@ -14,17 +16,17 @@ constexpr Duration kOwnersHearWithin = 5s;
 
 }  // namespace
 
-void Store::FollowArena() {
+void Store::Resizer::FollowArena() {
   std::lock_guard lock(mutex_);
   allowance_.FollowArena();
   policy_->NoteCapacity(arena_->page_count());
 }
 
-Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
+Result<uint64_t> Store::Resizer::StepTowards(uint64_t memory, ResizeReport* evicted) {
   io::Descriptor given_back;  // Closing it takes a while, so it waits until puts can go on.
-  std::lock_guard making_room(room_mutex_);
+  const auto making_room = store_.room_maker().TakeTurn();
   const size_t now = arena_->page_count(), wanted = arena_->InWholeBlocks(memory >> arena_->page_shift());
-  if (adopting_ || wanted == now) return 0;
+  if (store_.adopting_ || wanted == now) return 0;
   if (wanted > now) {
     if (Status fits = hooks_.may_grow_to ? hooks_.may_grow_to(memory) : Status(); !fits.ok()) return fits;
     if (!arena_->Grow(wanted - now)) {
@@ -36,11 +38,12 @@ Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
     FollowArena();
     return 0;
   }
-  if (std::lock_guard lock(mutex_); EndClientPins(), client_pins_.cost() > memory / 4 * 3) {
+  if (std::lock_guard lock(mutex_);
+      store_.pinning().EndClientPins(), store_.pinning().cost() > memory / 4 * 3) {
     return Status(Code::kBusy,
                   fmt::format("clients have pinned {} bytes on it, which may be three quarters of "
                               "its memory at most: end some pins, or drain it",
-                              client_pins_.cost()));
+                              store_.pinning().cost()));
   }
 
   const size_t lacking = now - wanted, slab = arena_->slab_bytes() / arena_->page_size();
@@ -50,7 +53,7 @@ Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
   if (const size_t free = arena_->free_pages(); left_free > 0 && free < std::min(lacking, slab) + left_free)
     return (needed - free) * arena_->page_size();
   const auto shrink = [&] { return arena_->Shrink(lacking, given_back) > 0; };
-  if (shrink() || (Compact(std::nullopt) && shrink())) {
+  if (shrink() || (store_.room_maker().Compact(std::nullopt) && shrink())) {
     FollowArena();
     return 0;
   }
@@ -65,7 +68,7 @@ Result<uint64_t> Store::StepTowards(uint64_t memory, ResizeReport* evicted) {
 }
 
 // What a drive has, or has free room for, goes first.
-void Store::EvictToShrink(size_t pages, ResizeReport& report) {
+void Store::Resizer::EvictToShrink(size_t pages, ResizeReport& report) {
   const Arrival cause{{}, Arrival::kRepair};
   if (disk_) disk_->SaveAhead(cause, pages, storage::DiskTier::Saving::kForCopy);
   for (size_t left = kReplicasPerLock; left > 0 && pages > 0; --left) {
@@ -75,26 +78,26 @@ void Store::EvictToShrink(size_t pages, ResizeReport& report) {
     if (disk_ && next == nullptr) {
       if (disk_->tier().MoreWillBeSaved()) break;
       next = disk_->tier().NextToLeave(storage::DiskTier::Among::kAllButSaving,
-                                       std::bind_front(&Store::MustStay, this));
+                                       std::bind_front(&Store::MustStay, &store_));
     }
-    if (next == nullptr) next = ChooseVictim({}, cause).replica;
+    if (next == nullptr) next = store_.room_maker().ChooseVictim({}, cause).replica;
     if (next == nullptr) break;
     ResizeReport::Amount& amount = disk_ && disk_->tier().Open(*next) ? report.left_on_disk : report.evicted;
     ++amount.replicas;
     amount.bytes += next->size;
     pages -= std::min<size_t>(pages, next->pages);
-    victim = DemoteOrLose(*next, {});
+    victim = store_.DemoteOrLose(*next, {});
   }
 }
 
-bool Store::GiveUp(const Version& version) {
+bool Store::Resizer::GiveUp(const Version& version) {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
+  Replica* replica = store_.FindPublished(version);
   if (replica == nullptr || replica->client_pinned) return false;
-  ++stats_.evictions;
+  ++store_.stats_.evictions;
   namespaces_.CountEviction(*replica);
-  victim = Lose(*replica, ReplicaEvent::kEvicted);
+  victim = store_.Lose(*replica, ReplicaEvent::kEvicted);
   return true;
 }
 

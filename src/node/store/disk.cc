@@ -1,4 +1,8 @@
-#include "node/store_disk.h"
+#include "node/store/disk.h"
+
+#include "node/store/quota_account.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 
 namespace rangewell::node {
 namespace {
@@ -43,7 +47,7 @@ bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier:
       return tier_.unsaved().count > 0;
     }
     if (replica == nullptr) continue;
-    if (arrival.cause != Arrival::kRepair && store_.spares_.Offer(*replica, arrival)) continue;
+    if (arrival.cause != Arrival::kRepair && store_.spares().Offer(*replica, arrival)) continue;
     store_.LeavePolicy(*replica);
     tier_.Admit(*replica, saving);
   }
@@ -59,10 +63,10 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
   const size_t lead = saving == kForCopy ? std::min(ahead / 2, FreePagesOnDrives()) : 0;
   const size_t wanted = 2 * page_count + ahead + lead;
   const bool lacks_pages =
-      store_.arena_->free_pages() + store_.spares_.leaving_pages() + coming.pages < wanted;
+      store_.arena_->free_pages() + store_.spares().leaving_pages() + coming.pages < wanted;
   const storage::Allowance& allowance = store_.allowance_;
   const size_t needed = allowance.used() + allowance.limit() / kOutgoingOneIn;
-  const size_t there = allowance.limit() + store_.spares_.leaving_overhead() + coming.overhead;
+  const size_t there = allowance.limit() + store_.spares().leaving_overhead() + coming.overhead;
   if (!lacks_pages &&
       (needed <= there || needed <= there + allowance.BorrowableBytes(store_.relays_.reserve())))
     return {};
@@ -70,9 +74,9 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
   if (saving == kForPut && tier_.StopAwaitingRoom()) return {.unfinished = true};
   // A copy has no use for what can only be evicted.
   const Kind kind = saving == kForCopy ? Kind::kSavable : Kind::kAny;
-  if (lacks_pages) return store_.ChooseVictim({}, arrival, kind);
+  if (lacks_pages) return store_.room_maker().ChooseVictim({}, arrival, kind);
   for (const uint64_t mark : allowance.FurthestOverFirst()) {
-    if (const auto choice = store_.ChooseVictim(mark, arrival, kind);
+    if (const auto choice = store_.room_maker().ChooseVictim(mark, arrival, kind);
         choice.replica != nullptr || choice.unfinished)
       return choice;
   }
@@ -218,8 +222,8 @@ void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   if (replica->charge == Charge::kWaived && replica->outgoing) {
     Demote(*replica);
   } else {
-    if (replica->charge == Charge::kWaived) store_.SetCharge(*replica, Charge::kCopy);
-    store_.yielding_.Add(*replica);
+    if (replica->charge == Charge::kWaived) store_.quotas().SetCharge(*replica, Charge::kCopy);
+    store_.quotas().LetYield(*replica);
     if (InPolicy(*replica)) store_.back_in_memory_.Add(*replica);
   }
   // A save for a copy began only when there was room for it, which a put's must not take meanwhile.
@@ -314,23 +318,24 @@ void Store::Disk::FetchNext() {
 
 // It takes only free memory and that of replicas which have been saved, so it evicts nothing.
 bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
-  std::lock_guard making_room(store_.room_mutex_);
+  const auto making_room = store_.room_maker().TakeTurn();
   const size_t page_count = store_.arena_->PagesFor(copy.manifest->size());
   SaveAhead({copy.version}, page_count, kForCopy);
   while (true) {
-    const bool has_pages = store_.WillHaveRoomFor(page_count);
+    const bool has_pages = store_.room_maker().WillHaveRoomFor(page_count);
     Pin demoted;  // Freed after the lock is released.
     std::lock_guard lock(store_.mutex_);
-    if (has_pages && store_.WithinAllowance()) break;
+    if (has_pages && store_.room_maker().WithinAllowance()) break;
     // Unlike a copy, it cannot wait for the saves that it has just begun.
     Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts() / 2 ? NextSaved() : nullptr;
     // If the drives are full, one that was promoted earlier makes way.
     if (saved == nullptr) saved = OldestBackInMemory(MarkOf(copy.version));
     if (saved == nullptr) return false;
-    demoted = store_.Yield(*saved);
+    demoted = store_.quotas().Yield(*saved);
   }
   return store_.arena_->Allocate(copy.name_space, page_count, pages) ||
-         (store_.Compact(copy.name_space) && store_.arena_->Allocate(copy.name_space, page_count, pages));
+         (store_.room_maker().Compact(copy.name_space) &&
+          store_.arena_->Allocate(copy.name_space, page_count, pages));
 }
 
 void Store::Disk::BeginPromotion(const DiskPin& copy) {
@@ -385,7 +390,7 @@ void Store::Disk::ReturnToMemory(Replica& replica, const Pin& object, Time now) 
   store_.allowance_.Readmit(replica, store_.memory_.Settle(replica));
   store_.EnterMemory(replica, now);
   NoteSharing(replica);
-  store_.yielding_.Add(replica);
+  store_.quotas().LetYield(replica);
 }
 
 }  // namespace rangewell::node

@@ -1,6 +1,4 @@
-// How a Store drops what has expired. Reads look at no expiry unless a sweep is overdue, as after a pause or
-// when a million objects expire together. See journal/expiry.md.
-#include "node/store.h"
+#include "node/store/expirer.h"
 
 namespace rangewell::node {
 namespace {
@@ -10,30 +8,37 @@ constexpr size_t kDroppedAtOnce = 128;  // Readers wait meanwhile.
 
 }  // namespace
 
-void Store::SetClocks(std::span<const uint32_t> shards, const ClockReading& reading) {
+void Store::Expirer::SetClocks(std::span<const uint32_t> shards, const ClockReading& reading) {
   std::lock_guard lock(mutex_);
   expiries_.SetClocks(shards, reading);
 }
 
-void Store::ExpectExpiry(const Replica& replica) {
+void Store::Expirer::FollowShards() {
+  expiries_.Reset(index_.shard_count());
+  index_.ForEach([&](const Replica& replica) {
+    if (replica.published()) expiries_.Add(replica);
+  });
+}
+
+void Store::Expirer::ExpectExpiry(const Replica& replica) {
   ReportExpired(2);  // So the news that waits shrinks, however fast replicas come.
   expiries_.Add(replica);
   NoteExpiry(replica.key(), replica.origin().expires_ms);
 }
 
-void Store::ReportExpired(size_t most) {
+void Store::Expirer::ReportExpired(size_t most) {
   for (; most > 0 && !expired_.empty(); --most, expired_.pop_front()) {
     // A writer can give the version to a later put.
-    if (index_.Find(expired_.front().version) == nullptr) NoteLoss(std::move(expired_.front()));
+    if (index_.Find(expired_.front().version) == nullptr) store_.NoteLoss(std::move(expired_.front()));
   }
 }
 
-void Store::ExpectRelay(std::string_view key, uint64_t expires_ms) {
+void Store::Expirer::ExpectRelay(std::string_view key, uint64_t expires_ms) {
   std::lock_guard lock(mutex_);
   NoteExpiry(key, expires_ms);
 }
 
-void Store::NoteExpiry(std::string_view key, uint64_t expires_ms) {
+void Store::Expirer::NoteExpiry(std::string_view key, uint64_t expires_ms) {
   const Time expires = expiries_.TimeOf(key, expires_ms);
   if (expires >= next_expiry_) return;
   next_expiry_ = expires;
@@ -41,25 +46,25 @@ void Store::NoteExpiry(std::string_view key, uint64_t expires_ms) {
   hooks_.on_earlier_expiry();
 }
 
-bool Store::HasExpired(const Version& version, Time now) {
+bool Store::Expirer::HasExpired(const Version& version, Time now) {
   const auto relay = relays_.Peek(version);
   std::lock_guard lock(mutex_);
-  if (const Replica* replica = FindPublished(version))
+  if (const Replica* replica = store_.FindPublished(version))
     return now >= expiries_.EndOfService(replica->key(), replica->origin().expires_ms);
   return relay && now >= expiries_.EndOfService(relay->options().key, relay->options().expires_ms);
 }
 
-Time Store::SweepExpired(size_t most) {
+Time Store::Expirer::SweepExpired(size_t most) {
   const auto relays = relays_.List();
   std::vector<Relay*> expired_relays;
   std::vector<Pin> expired;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();
   for (const Version& version : expiries_.Due(now, kDroppedAtOnce)) {
-    ++stats_.expirations;
-    Replica& replica = *FindPublished(version);
+    ++expirations_;
+    Replica& replica = *store_.FindPublished(version);
     expired_.push_back({std::string(replica.key()), version, /*evicted=*/true});
-    expired.push_back(Unlist(replica, ReplicaEvent::kExpired));
+    expired.push_back(store_.Unlist(replica, ReplicaEvent::kExpired));
   }
   ReportExpired(most);
   Time next = expiries_.next();

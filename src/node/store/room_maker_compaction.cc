@@ -1,7 +1,8 @@
 // How a Store passes memory from one namespace to another: it moves pages until a slab of the arena is empty.
 // Evicting until one happened to be empty would cost far more objects than the room that it made.
 #include "base/limits.h"
-#include "node/store.h"
+#include "node/store/room_maker.h"
+#include "node/store/spare_offers.h"
 
 namespace rangewell::node {
 namespace {
@@ -11,8 +12,9 @@ constexpr int kAttemptsToCompact = 3;              // A read may pin an object i
 
 }  // namespace
 
-bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                              PageRuns& pages, Awaited& awaited, InTheWay* in_the_way) {
+bool Store::RoomMaker::AllocateOrCompact(const Arrival& arrival, std::string_view name_space,
+                                         size_t page_count, PageRuns& pages, Awaited& awaited,
+                                         InTheWay* in_the_way) {
   for (int attempts = 0;;) {
     // First, since their answers may come at any moment.
     const bool await_keepers = awaited.may_await_keepers && RoomIsComing();
@@ -34,8 +36,8 @@ bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_spac
       // It can take a slab's worth of free pages to empty one. Spare by spare, that would be as many trips.
       const size_t wanted = page_count + arena_->pages_blocked_by_one();
       if (await_keepers)
-        OfferOldSparesUntil(arrival,
-                            [&] { return arena_->free_pages() + spares_.leaving_pages() >= wanted; });
+        store_.spares().OfferOldSparesUntil(
+            arrival, [&] { return arena_->free_pages() + store_.spares().leaving_pages() >= wanted; });
       return false;
     }
     if (++attempts >= kAttemptsToCompact && !relays_.Shed()) {
@@ -45,20 +47,20 @@ bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_spac
   }
 }
 
-bool Store::RoomIsComing() const {
+bool Store::RoomMaker::RoomIsComing() const {
   std::lock_guard lock(mutex_);
-  return spares_.leaving_overhead() > 0;
+  return store_.spares().leaving_overhead() > 0;
 }
 
 // Tries to empty a slab for that namespace's use, and says whether it did.
-bool Store::Compact(std::optional<std::string_view> name_space) {
+bool Store::RoomMaker::Compact(std::optional<std::string_view> name_space) {
   const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
   if (candidates.empty()) return false;
   std::unique_lock lock(mutex_);
   const std::optional<size_t> slab = memory_.FirstMovable(candidates);
   if (!slab) return false;
   while (const size_t pages = memory_.MoveSomeOutOf(*slab, kBytesMovedPerLock / arena_->page_size())) {
-    stats_.moved_bytes += pages * arena_->page_size();
+    moved_bytes_ += pages * arena_->page_size();
     lock.unlock();
     lock.lock();
   }
@@ -68,7 +70,7 @@ bool Store::Compact(std::optional<std::string_view> name_space) {
 // Nothing if evicting is the way to room. Otherwise the node has room enough once some transfers have ended,
 // and evicting could cost any number of objects. The reads among those transfers are returned. A view may
 // last for ever, so its slab is given up, unless that would be most of the node.
-std::optional<Store::InTheWay> Store::FindReadsInTheWay(std::string_view name_space) {
+std::optional<Store::RoomMaker::InTheWay> Store::RoomMaker::FindReadsInTheWay(std::string_view name_space) {
   const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
   if (candidates.empty()) return std::nullopt;
   std::lock_guard lock(mutex_);
@@ -77,7 +79,7 @@ std::optional<Store::InTheWay> Store::FindReadsInTheWay(std::string_view name_sp
 }
 
 // Reads that are cut off are made again at once, so by then their objects must lie elsewhere.
-void Store::ClearTheWay(const InTheWay& in_the_way, Awaited& awaited) {
+void Store::RoomMaker::ClearTheWay(const InTheWay& in_the_way, Awaited& awaited) {
   if (in_the_way.objects.empty()) return;
   std::lock_guard making_room(room_mutex_);
   for (const auto& [version, object] : in_the_way.objects) {
@@ -90,16 +92,16 @@ void Store::ClearTheWay(const InTheWay& in_the_way, Awaited& awaited) {
 }
 
 // Lists an heir in the object's place, with copies of the pages that lie in the slab.
-void Store::MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab) {
-  if (Peek(version) != object) return;
+void Store::RoomMaker::MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab) {
+  if (store_.Peek(version) != object) return;
   const auto moved = object->CopyOutOf(slab);
   if (!moved) return;
   Pin heir = StoredObject::HeirOf(object);
   std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
+  Replica* replica = store_.FindPublished(version);
   if (replica == nullptr || memory_.ObjectOf(*replica) != object.get()) return arena_->Free(moved->copies);
   memory_.Relocate(*replica, std::move(heir), *moved);
-  stats_.moved_bytes += PagesIn(moved->copies) * arena_->page_size();
+  moved_bytes_ += PagesIn(moved->copies) * arena_->page_size();
 }
 
 }  // namespace rangewell::node

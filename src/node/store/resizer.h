@@ -1,0 +1,44 @@
+// How a Store changes its size. To shrink, it empties a slab into the others and gives its memory back. That
+// takes free pages, which come from replicas that the caller has had moved, or in the end from evictions.
+#pragma once
+
+#include <atomic>
+
+#include "node/store.h"
+
+namespace rangewell::node {
+
+class Store::Resizer {
+ public:
+  explicit Resizer(Store& store) : store_(store) {}
+
+  // One step towards having that much memory. Gives how many bytes of replicas must
+  // leave before the next can get further. With `evicted`, it takes some out itself, and counts them there.
+  Result<uint64_t> StepTowards(uint64_t memory, ResizeReport* evicted = nullptr);
+  bool HasMemory(uint64_t memory) const {
+    return arena_->page_count() == arena_->InWholeBlocks(memory >> arena_->page_shift());
+  }
+  bool resized() const { return arena_->resized(); }
+  bool GiveUp(const Version& version);  // As if it were evicted. False if it is pinned.
+  // Meanwhile the store takes no put for which it would evict.
+  bool IsShrinking() const { return resized() && hooks_.now() < shrinking_until_.load(); }
+
+ private:
+  void FollowArena();
+  void EvictToShrink(size_t pages, ResizeReport& report);
+
+  // The store, and what this uses of it.
+  Store& store_;
+  const Hooks& hooks_ = store_.hooks_;
+  std::mutex& mutex_ = store_.mutex_;
+  const std::shared_ptr<Arena>& arena_ = store_.arena_;
+  storage::Allowance& allowance_ = store_.allowance_;
+  const std::unique_ptr<storage::EvictionPolicy>& policy_ = store_.policy_;
+  storage::Namespaces& namespaces_ = store_.namespaces_;
+  RelayCache& relays_ = store_.relays_;
+  const std::unique_ptr<Disk>& disk_ = store_.disk_;
+
+  std::atomic<Time> shrinking_until_ = kLongAgo;
+};
+
+}  // namespace rangewell::node
