@@ -1,10 +1,8 @@
-// HTTP to one etcd member, over connections that are kept alive. Used on one thread.
+// Calls to one etcd member, over connections that are kept alive. Used on one thread.
 #pragma once
 
 #include <atomic>
 #include <boost/asio/awaitable.hpp>
-#include <boost/asio/ssl/stream.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <list>
 #include <optional>
 #include <string>
@@ -13,6 +11,7 @@
 #include "ledger/backend.h"
 #include "ledger/etcd/etcd_json.h"
 #include "ledger/etcd/host_name.h"
+#include "ledger/etcd/http_connection.h"
 
 namespace rangewell::ledger::etcd {
 
@@ -48,16 +47,11 @@ class Member {
   std::string name() const { return address_.name.WithPort(); }
 
  private:
-  struct Connection : boost::beast::tcp_stream {
-    using boost::beast::tcp_stream::tcp_stream;
-    std::optional<boost::asio::ssl::stream<boost::beast::tcp_stream&>> tls;
-  };
-
-  boost::asio::awaitable<void> Connect(Connection& connection, Deadline deadline);
+  boost::asio::awaitable<void> Connect(HttpConnection& connection, Deadline deadline);
 
   Address address_;
-  std::list<Connection> idle_;
-  std::list<Connection> busy_;
+  std::list<HttpConnection> idle_;
+  std::list<HttpConnection> busy_;
 };
 
 }  // namespace rangewell::ledger::etcd

@@ -15,6 +15,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "ledger/etcd/http_connection.h"
 
 namespace rangewell::guard {
 namespace {
@@ -26,6 +27,7 @@ using asio::ip::tcp;
 using Protocol = Acceptor::protocol_type;
 
 constexpr Duration kTimeout = 2s;
+constexpr size_t kMaxAnswerBytes = 8 << 20;
 
 std::string AuthorityOf(const std::string& url) {
   const size_t begin = url.find("//") + 2;
@@ -58,15 +60,6 @@ tcp::endpoint WhereEtcdListens(asio::io_context& context, const std::string& url
   boost::system::error_code no_ipv6;
   tcp::socket(context).open(tcp::v6(), no_ipv6);
   return {no_ipv6 ? tcp::v4() : tcp::v6(), endpoint.port()};
-}
-
-template <typename Stream>
-asio::awaitable<Answer> Exchange(Stream& stream, const http::request<http::string_body>& request) {
-  co_await http::async_write(stream, request, asio::use_awaitable);
-  beast::flat_buffer buffer;
-  http::response<http::string_body> response;
-  co_await http::async_read(stream, buffer, response, asio::use_awaitable);
-  co_return Answer{response.result() == http::status::ok, std::move(response.body())};
 }
 
 template <typename Stream>
@@ -105,14 +98,12 @@ std::string WithHostOf(const std::string& model, const std::string& url) {
 
 asio::awaitable<std::optional<Answer>> Ask(std::string url, io::TlsContext::Ptr tls, std::string path,
                                            std::string body) {
-  http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post, path, 11, body);
-  request.set(http::field::host, AuthorityOf(url));
-  request.set("Grpc-Metadata-hasleader", "true");  // A member without a leader refuses, instead of waiting.
-  request.prepare_payload();
+  const std::string authority = AuthorityOf(url);
   const std::string host = HostIn(url);
   const std::string port = PortIn(url);
-  beast::basic_stream<Protocol> plain(co_await asio::this_coro::executor);
-  tcp::resolver resolver(plain.get_executor());
+  const auto executor = co_await asio::this_coro::executor;
+  ledger::etcd::HttpConnection connection(executor);
+  tcp::resolver resolver(executor);
   try {
     std::vector<Protocol::endpoint> endpoints;
     if (IsUnix(url)) {
@@ -121,13 +112,11 @@ asio::awaitable<std::optional<Answer>> Ask(std::string url, io::TlsContext::Ptr 
       const auto found = co_await resolver.async_resolve(host, port, asio::use_awaitable);
       for (const auto& one : found) endpoints.emplace_back(one.endpoint());
     }
-    plain.expires_after(kTimeout);
-    co_await plain.async_connect(endpoints, asio::use_awaitable);
-    if (!tls || !UsesTls(url)) co_return co_await Exchange(plain, request);
-    asio::ssl::stream<beast::basic_stream<Protocol>&> secure(plain, SSL_new(tls->native()));
-    io::ExpectHost(secure.native_handle(), host);
-    co_await secure.async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
-    co_return co_await Exchange(secure, request);
+    connection.stream().expires_after(kTimeout);
+    co_await connection.Connect(endpoints);
+    if (tls && UsesTls(url)) co_await connection.BeginTls(tls, host);
+    auto answer = co_await connection.Ask(authority, path, body, kMaxAnswerBytes);
+    co_return Answer{answer.ok, std::move(answer.body)};
   } catch (const boost::system::system_error&) {
     co_return std::nullopt;
   }
