@@ -1,5 +1,4 @@
-// What each command of the rangewell program takes. main.cc fills these in from the command line; it alone
-// includes the parser, which is slow to compile.
+// What each command of the rangewell program takes. cli/arguments fills these in from the command line.
 #pragma once
 
 #include <cstdint>
