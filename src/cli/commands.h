@@ -83,8 +83,9 @@ struct NodeOptions {
   // small for its traffic. There is none by default, since it wears the drive. See journal/disk-tier.md.
   std::vector<std::string> disks;
   uint64_t disk_size = 0;  // Of each.
-  // With it, an SSD that cannot be mounted keeps no node down, so the recipes in deploy/ set it. Without it,
-  // folders are made, and a wrong one is refused. See journal/bugs/bad-drive-kept-its-node-down.md.
+  // With it, an SSD that cannot be mounted keeps no node down, so the recipes in deploy/ set it. There is no
+  // figure. It is off so that folders are made, and a wrong one is refused. Turn it on where each folder is
+  // a mount point. See journal/bugs/bad-drive-kept-its-node-down.md.
   bool skip_missing_disks = false;
 };
 Status RunNode(const NodeOptions& options);
@@ -129,11 +130,13 @@ struct RecoverCommand {
   PoolAddress pool;
   uint64_t pool_id = 0;
   // These two are orders, and have no gain to measure. They are off because one may bring removed objects
-  // back, and the other destroys objects. See journal/lost-ledger.md.
+  // back, and the other destroys objects. Give one when `recover` says that replicas are unproved. See
+  // journal/lost-ledger.md.
   bool keep_unproved = false;
   bool drop_unproved = false;
-  // Proves less, so more needs an order. There is no figure. Turn it on if other nodes than those that answer
-  // may have served the pool.
+  // Proves less, so more needs an order. There is no figure. It is off so that a roll call can spare that
+  // order. Turn it on if other nodes than those that answer may have served the pool. See
+  // journal/lost-ledger.md.
   bool leases_only = false;
   uint32_t shards = 0;  // 0 for the default.
   std::vector<std::string> only;

@@ -75,7 +75,7 @@ void Activity::AddDisk(const StoreStats& stats, uint64_t written, Duration elaps
 }
 
 void Activity::AddHot(const Version& version, uint64_t reads) {
-  Pin replica = store_.Peek(version);
+  ObjectRef replica = store_.Peek(version);
   auto relay = store_.relays().Peek(version);
   auto key = relay ? relay->options().key : store_.KeyOf(version);
   if (!key || (!replica && !relay)) return;

@@ -6,10 +6,10 @@
 namespace rangewell::node {
 
 using storage::Arena;
+using storage::ObjectRef;
 using storage::PagedBytes;
 using storage::PageRun;
 using storage::PageRuns;
-using storage::Pin;
 using storage::StoredObject;
 
 }  // namespace rangewell::node

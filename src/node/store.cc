@@ -66,7 +66,7 @@ void Store::SetIncarnation(Incarnation incarnation) {
   namespaces_.set_incarnation(incarnation);
 }
 
-Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
+ObjectRef Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   if (adopting_) return nullptr;
   const size_t page_count = arena_->PagesFor(size);
   if (!room_maker_->Admit({version, cause}, page_count)) return nullptr;
@@ -215,7 +215,7 @@ Store::Opened Store::Open(const Version& version, Purpose purpose, uint64_t long
     uses_->Add(*replica, first ? 1 : 0, bytes);
   }
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
-  storage::DiskPin copy = disk_->tier().Open(*replica);
+  storage::DiskRef copy = disk_->tier().Open(*replica);
   stats_.disk_hits += first ? 1 : 0;
   if (first) disk_->ConsiderPromoting(*replica, copy);
   return {.on_disk = std::move(copy)};
@@ -288,7 +288,9 @@ bool Store::InPolicy(const Replica& replica) {
 }
 
 // Evicting what is being sent would free nothing.
-bool Store::MustStay(const Replica& replica) const { return replica.leaving || memory_.IsPinned(replica); }
+bool Store::MustStay(const Replica& replica) const {
+  return replica.leaving || memory_.IsReferenced(replica);
+}
 
 void Store::EnterPolicy(Replica& replica, Time now) {
   policy_->Add(replica, now);
@@ -320,7 +322,7 @@ void Store::EnterMemory(Replica& replica, Time now) {
   if (InPolicy(replica)) EnterPolicy(replica, now);
 }
 
-Pin Store::LeaveMemory(Replica& replica) {
+ObjectRef Store::LeaveMemory(Replica& replica) {
   if (replica.published()) {
     published_pages_ -= replica.pages;
     if (storage::EvictionPolicy::Is(replica, Kind::kSavable)) savable_pages_ -= replica.pages;
@@ -333,7 +335,7 @@ Pin Store::LeaveMemory(Replica& replica) {
   return memory_.Erase(replica);
 }
 
-Pin Store::Evict(Replica& replica, const Arrival& room_for) {
+ObjectRef Store::Evict(Replica& replica, const Arrival& room_for) {
   const Duration age = hooks_.now() - replica.last_used;
   (replica.memory != nullptr ? memory_eviction_ages_ : disk_eviction_ages_).Add(age);
   if (!disk_ || !disk_->tier().Open(replica)) eviction_ages_.Add(age);
@@ -341,14 +343,14 @@ Pin Store::Evict(Replica& replica, const Arrival& room_for) {
 }
 
 // One that a drive has loses only its memory.
-Pin Store::DemoteOrLose(Replica& replica, const Arrival& room_for) {
+ObjectRef Store::DemoteOrLose(Replica& replica, const Arrival& room_for) {
   if (disk_ && disk_->tier().Open(replica)) return disk_->Demote(replica);
   ++stats_.evictions;
   namespaces_.CountEviction(replica);
   return Lose(replica, ReplicaEvent::kEvicted, room_for);
 }
 
-Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
+ObjectRef Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
   if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
     failures_.Add(replica.ToHolding(), IsFailure(why) || (draining_ && replica.published()));
@@ -361,7 +363,7 @@ Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_
     uses_->CountHits(replica.key(), replica.version, replica.unreported_reads);
   }
   if (disk_) disk_->tier().Erase(replica);
-  Pin object = replica.memory != nullptr ? LeaveMemory(replica) : nullptr;
+  ObjectRef object = replica.memory != nullptr ? LeaveMemory(replica) : nullptr;
   if (replica.published()) namespaces_.Remove(replica);
   index_.Erase(replica);
   return object;
@@ -372,7 +374,7 @@ void Store::NoteLoss(Loss loss) {
   losses_.push_back(std::move(loss));
 }
 
-Pin Store::Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
+ObjectRef Store::Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   NoteLoss({std::string(replica.key()), replica.version, /*evicted=*/!IsFailure(why)});
   return Unlist(replica, why, room_for);
 }
@@ -383,7 +385,7 @@ std::vector<Loss> Store::TakeLosses() {
 }
 
 void Store::Drop(const std::string& key, const Version& version) {
-  Pin dropped;  // Freed after the lock is released.
+  ObjectRef dropped;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   if (Replica* replica = index_.Find(version); replica != nullptr && replica->key() == key)
     dropped = Unlist(*replica);
@@ -408,7 +410,7 @@ bool Store::WentUnprepared(const Version& version) {
 }
 
 bool Store::WithdrawSealed(const Version& version) {
-  Pin withdrawn;  // Freed after the lock is released.
+  ObjectRef withdrawn;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   Replica* replica = index_.Find(version);
   if (replica == nullptr) return failures_.WasDroppedAt(Stage::kPrepared, version);
@@ -437,7 +439,7 @@ void Store::Clear() {
   }
 }
 
-void Store::Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read,
+void Store::Adopt(const Holding& holding, ObjectRef object, uint32_t followers, bool being_read,
                   Time pinned_until) {
   arena_->NoteNamespace(object->name_space());
   std::lock_guard lock(mutex_);

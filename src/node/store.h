@@ -56,7 +56,7 @@ struct Keeping {
 };
 
 struct StoreStats {
-  uint64_t used = 0;  // Whether or not it is still listed: a pin keeps memory in use.
+  uint64_t used = 0;  // Whether or not it is still listed: a reference keeps memory in use.
   uint64_t object_bytes = 0;
   uint64_t replicas = 0;  // Those published.
   uint64_t unpublished = 0;
@@ -137,9 +137,9 @@ class Store {
   Leases& leases() { return leases_; }
 
   // Lists the version as filling. `size` is only the writer's word, so nothing is taken or evicted for it.
-  // Null if the version is listed already, or too much is pinned or unpublished for it to fit.
-  Pin Begin(const std::string& key, const Version& version, uint64_t size,
-            Arrival::Cause cause = Arrival::kPut);
+  // Null if the version is listed already, or too much is referenced or unpublished for it to fit.
+  ObjectRef Begin(const std::string& key, const Version& version, uint64_t size,
+                  Arrival::Cause cause = Arrival::kPut);
 
   // What a write that got no room may wait for.
   struct Awaited {
@@ -170,8 +170,8 @@ class Store {
 
   // A published replica has one of these.
   struct Opened {
-    Pin in_memory;
-    storage::DiskPin on_disk;
+    ObjectRef in_memory;
+    storage::DiskRef on_disk;
 
     explicit operator bool() const { return in_memory || on_disk; }
     const Manifest& manifest() const { return in_memory ? *in_memory->manifest() : *on_disk->manifest; }
@@ -186,8 +186,8 @@ class Store {
               uint64_t bytes = 0);
   void EndLongRead(const Version& version, uint64_t id);
   // These two are null unless it is in memory.
-  Pin Use(const Version& version) { return Open(version, kRead).in_memory; }
-  Pin Peek(const Version& version) { return Open(version, kNoUse).in_memory; }
+  ObjectRef Use(const Version& version) { return Open(version, kRead).in_memory; }
+  ObjectRef Peek(const Version& version) { return Open(version, kNoUse).in_memory; }
   Age AgeOf(const Version& version);
 
   // Use at any copy counts for the object. If that makes its reads frequent, they count as going on until
@@ -198,7 +198,7 @@ class Store {
   Keeping Locate(const Version& version);
   Keeping Prefetch(const Version& version);
 
-  // These take a version off the list. Its memory is free once the last Pin has gone.
+  // These take a version off the list. Its memory is free once the last ObjectRef has gone.
   void Drop(const std::string& key, const Version& version);
   void Withdraw(const Version& version,
                 const std::weak_ptr<StoredObject>& object);  // Unless prepared or published.
@@ -212,7 +212,7 @@ class Store {
 
   // For what the process before this one held. Replicas come complete, the least recently used first.
   // None is evicted for another, even past the allowance.
-  void Adopt(const Holding& holding, Pin object, uint32_t followers, bool being_read,
+  void Adopt(const Holding& holding, ObjectRef object, uint32_t followers, bool being_read,
              Time pinned_until = kLongAgo);
   void CountEvictedAtStart(const Holding& holding);  // It did not fit.
   void ObserveRecovery(uint32_t shard) const;        // Tells the observer of each of its replicas.
@@ -272,16 +272,17 @@ class Store {
   void NoteReads(Replica& replica, uint32_t reads, uint64_t long_read = 0, Time deadline = kNever);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
-  Pin Unlist(Replica& replica, ReplicaEvent::Kind why = ReplicaEvent::kDropped, const Arrival& room_for = {});
-  Pin Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
-  Pin Evict(Replica& replica, const Arrival& room_for);
-  Pin DemoteOrLose(Replica& replica, const Arrival& room_for);
+  ObjectRef Unlist(Replica& replica, ReplicaEvent::Kind why = ReplicaEvent::kDropped,
+                   const Arrival& room_for = {});
+  ObjectRef Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
+  ObjectRef Evict(Replica& replica, const Arrival& room_for);
+  ObjectRef DemoteOrLose(Replica& replica, const Arrival& room_for);
   static bool InPolicy(const Replica& replica);
   void EnterPolicy(Replica& replica, Time now);
   void ReturnToPolicy(Replica& replica);
   void LeavePolicy(Replica& replica);
   void EnterMemory(Replica& replica, Time now);
-  Pin LeaveMemory(Replica& replica);
+  ObjectRef LeaveMemory(Replica& replica);
   bool MustStay(const Replica& replica) const;
   Keeping KeepingOf(const Replica& replica, Keeping::Outcome outcome) const;
 

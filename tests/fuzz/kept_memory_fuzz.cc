@@ -26,7 +26,7 @@ node::KeptMemory MakeSound() {
   for (const uint64_t size : {0, 100, 9000}) {
     const std::string key = "space/" + std::to_string(size);
     const Version version = NewVersion(key, {1, size});
-    const node::Pin object = process.store.Begin(key, version, size);
+    const node::ObjectRef object = process.store.Begin(key, version, size);
     RW_CHECK(process.store.Grow(version, *object, size));
     std::vector<uint32_t> checksums;
     while (checksums.size() < object->parts().count()) checksums.push_back(object->Mark(checksums.size()));
@@ -76,7 +76,7 @@ io::Descriptor ChangeIndex(const io::Descriptor& sound, Input& input) {
 void CheckPages(Process& process) {
   std::vector<bool> taken(process.arena->page_count());
   for (const node::Holding& holding : process.store.List()) {
-    const node::Pin object = process.store.Peek(holding.version);
+    const node::ObjectRef object = process.store.Peek(holding.version);
     RW_CHECK(object && object->size() == holding.size);
     for (size_t part = 0; part < object->parts().count(); ++part) object->Intact(part);
     for (const storage::PageRun& run : object->runs()) {

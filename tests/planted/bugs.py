@@ -73,10 +73,10 @@ BUGS = [
         "src/node/store.cc",
         "return memory_.Erase(replica);",
         # The object is leaked, so that its pages are not freed a second time.
-        """Pin object = memory_.Erase(replica);
+        """ObjectRef object = memory_.Erase(replica);
         if (object && replica.published()) {
           arena_->Free(object->runs());
-          new Pin(object);
+          new ObjectRef(object);
         }
         return object;""",
     ),
@@ -815,8 +815,8 @@ BUGS = [
     Bug(
         "shared memory: pinned pages are moved",
         "src/storage/memory/memory_tier.cc",
-        "return copy != nullptr && !IsOnlyPin(copy->object);",
-        "return copy != nullptr && !IsOnlyPin(copy->object) && slabs_.empty();",
+        "return copy != nullptr && !IsOnlyRef(copy->object);",
+        "return copy != nullptr && !IsOnlyRef(copy->object) && slabs_.empty();",
     ),
     Bug(
         "the log: a put leaves no tombstone",

@@ -33,8 +33,6 @@ bool HasNamedAllItsDrives(const NodeInfo& node) {
 NodeList::Drives DrivesOf(Roster& roster, const std::function<bool(const NodeInfo&)>& chosen) {
   NodeList::Drives drives;
   for (const NodeInfo& node : roster.nodes()) {
-    if (node.heartbeat.has_disks() && !node.heartbeat.has_blank_drive() && chosen(node))
-      drives.push_back(PlaceholderFor(node, node.incarnation()));
     if (node.heartbeat.drives().empty() || !chosen(node)) continue;
     const uint64_t address = StableHash(node.address());
     for (const uint64_t id : node.heartbeat.drives()) drives.push_back({id, address, node.incarnation()});

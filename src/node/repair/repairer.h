@@ -53,7 +53,7 @@ class Repairer final : transfer::Download::Observer {
     Manifest::Ptr manifest;
     Time found;                              // The manifest, and the object's age.
     std::unique_ptr<io::Timer> awaits_room;  // Null unless it does.
-    Pin object;
+    ObjectRef object;
     std::vector<transfer::Piece> pieces;
     size_t marked_parts = 0;
     std::optional<transfer::Download> download;

@@ -41,7 +41,7 @@ KeptSlabs SlabsOf(const kept::Header& header, std::span<io::Descriptor> descript
 }
 
 // It has no pages yet. Null if the record is damaged.
-Pin ObjectOf(kept::Replica& record, const std::shared_ptr<storage::Arena>& arena) {
+ObjectRef ObjectOf(kept::Replica& record, const std::shared_ptr<storage::Arena>& arena) {
   Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*record.mutable_manifest()), record.digest());
   if (!manifest || !IsQualifiedKey(record.key())) return nullptr;
   auto object = std::make_shared<StoredObject>(arena, storage::PageRuns(), manifest->size(),
@@ -53,7 +53,7 @@ Pin ObjectOf(kept::Replica& record, const std::shared_ptr<storage::Arena>& arena
 std::optional<KeptObject> Measure(kept::Replica& record, const KeptSlabs& slabs,
                                   const std::shared_ptr<storage::Arena>& arena,
                                   std::set<std::string>& name_spaces) {
-  const Pin object = ObjectOf(record, arena);
+  const ObjectRef object = ObjectOf(record, arena);
   if (!object) return std::nullopt;
   KeptObject kept{*name_spaces.insert(object->name_space()).first, object->size()};
   uint64_t bytes = 0;
@@ -77,7 +77,7 @@ kept::Replica RecordOf(const KeptReplica& kept, IndexReader& index) {
 // For one that has been placed.
 void Adopt(KeptReplica& kept, kept::Replica record, Store& store,
            const std::shared_ptr<storage::Arena>& arena) {
-  Pin object = ObjectOf(record, arena);
+  ObjectRef object = ObjectOf(record, arena);
   object->AddPages(kept.pages);
   kept.adopted = true;
   Holding holding = HoldingOf(record, Stage::kPublished);

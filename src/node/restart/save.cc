@@ -57,7 +57,7 @@ void Store::Surrender(absl::FunctionRef<void(const Replica&, const StoredObject&
   for (const auto& [address, replica] : by_address) {
     if (replica->memory != nullptr) visit(*replica, *memory_.Open(*replica), now);
     untrimmed += replica->overhead;
-    if (const Pin object = Unlist(*replica, ReplicaEvent::kEvicted)) object->ReleasePages();
+    if (const ObjectRef object = Unlist(*replica, ReplicaEvent::kEvicted)) object->ReleasePages();
     if (untrimmed < std::max(4 * kMiB, capacity() / kTrimsPerCapacity)) continue;
     hooks_.trim_heap();
     untrimmed = 0;

@@ -124,7 +124,7 @@ void AnswerHandler::CountWait() {
 
 void AnswerHandler::OnEnd(bool closing) {
   CountWait();  // Answers that are given up count too, or the slowest reads would be missing from the waits.
-  if (!closing) answer_.reset();  // Otherwise its pages stay pinned until the connection has closed.
+  if (!closing) answer_.reset();  // Otherwise its pages stay in use until the connection has closed.
 }
 
 }  // namespace rangewell::node

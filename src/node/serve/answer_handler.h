@@ -25,8 +25,8 @@ class AnswerHandler : public RequestHandler {
  protected:
   struct Found {
     wire::Answer answer = wire::OK;  // Otherwise the rest is empty.
-    Pin replica;
-    storage::DiskPin on_disk;      // If the replica is not in memory.
+    ObjectRef replica;
+    storage::DiskRef on_disk;      // If the replica is not in memory.
     std::shared_ptr<Relay> relay;  // If there is no replica.
     wire::Extents extents;
   };

@@ -7,7 +7,7 @@ namespace {
 // Spans come in order, so the part that is asked about never matters before the next one's is here.
 class DiskSource final : public SpanSource {
  public:
-  DiskSource(const storage::DiskPin& copy, std::vector<Extent> extents)
+  DiskSource(const storage::DiskRef& copy, std::vector<Extent> extents)
       : parts_(copy->manifest->parts()), read_(copy, std::move(extents)) {}
 
   const Parts& parts() const override { return parts_; }
@@ -34,7 +34,7 @@ class DiskSource final : public SpanSource {
 
 }  // namespace
 
-std::unique_ptr<SpanSource> SpanSource::Of(const storage::DiskPin& copy, std::span<const Extent> extents) {
+std::unique_ptr<SpanSource> SpanSource::Of(const storage::DiskRef& copy, std::span<const Extent> extents) {
   return std::make_unique<DiskSource>(copy, std::vector(extents.begin(), extents.end()));
 }
 

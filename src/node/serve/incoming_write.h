@@ -14,7 +14,7 @@ class IncomingWrite {
  public:
   // `object` is from Store::Begin. The write leaves the second half of its time to its bytes and its commit,
   // however slow the drives are.
-  IncomingWrite(Store& store, const Version& version, Pin object, Time now, Time deadline)
+  IncomingWrite(Store& store, const Version& version, ObjectRef object, Time now, Time deadline)
       : store_(store),
         version_(version),
         object_(std::move(object)),
@@ -47,7 +47,7 @@ class IncomingWrite {
 
   Store& store_;
   const Version version_;
-  Pin object_;
+  ObjectRef object_;
   bool out_of_room_ = false;
   Store::Awaited awaited_;
   int waits_ = 0;

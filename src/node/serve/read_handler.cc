@@ -81,7 +81,7 @@ void ReadHandler::OnSent() {
 }
 
 void ReadHandler::OnAcknowledged(const wire::Ack& ack) {
-  // It cannot have taken them all, and the socket would keep the pages after their pin had gone.
+  // It cannot have taken them all, and the socket would keep the pages after the answer had gone.
   if (answer().header().to_be_confirmed() && session().stream().socket().has_undelivered())
     return session().Reset();
   if (transfer_ && !answer().header().filling()) transfer_->Delivered(wire::FromMicros(ack.held_us()));

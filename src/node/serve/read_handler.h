@@ -23,7 +23,7 @@ class ReadHandler final : public AnswerHandler {
   void OnSent() override;
   void OnAcknowledged(const wire::Ack& ack) override;
 
-  const StoredObject* sending_ = nullptr;  // The replica that the answer pins.
+  const StoredObject* sending_ = nullptr;  // The replica that the answer refers to.
   uint32_t preemptions_before_ = 0;        // Of `sending_`.
   std::optional<EgressTracker::Transfer> transfer_;
 };

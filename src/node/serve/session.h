@@ -44,7 +44,7 @@ class Session {
     return lifetime_.Guard([this, step] { worker_.turns().Run(peer_.tenant, lifetime_.Guard(step)); });
   }
   void CancelSteps() { lifetime_.Renew(), ++cancellations_; }
-  // This is what stops a stalled peer from holding a pin.
+  // This is what stops a stalled peer from keeping a reference.
   void CloseAt(Time deadline);
   void CancelDeadline();
   // For memory that a request keeps outside the arena until the session is idle. False if the token has too

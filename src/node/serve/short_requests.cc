@@ -113,7 +113,7 @@ wire::Message AnswerWithdraw(Store& store, const Version& version) {
 wire::Message AnswerRecheck(Store& store, Traffic& traffic, const wire::Recheck& recheck) {
   Version version = wire::VersionOf(recheck.version());
   const size_t part = recheck.part();
-  const Pin replica = store.Peek(version);
+  const ObjectRef replica = store.Peek(version);
   const auto relay = replica ? nullptr : store.relays().Peek(version);
   const auto partial_copy = relay && part < relay->parts().count() ? relay->Arrived(part) : nullptr;
   const bool damaged = replica ? part < replica->parts().count() && !replica->Intact(part)

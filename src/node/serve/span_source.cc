@@ -7,7 +7,7 @@ namespace {
 
 class ReplicaSource final : public SpanSource {
  public:
-  explicit ReplicaSource(Pin replica) : replica_(std::move(replica)) {}
+  explicit ReplicaSource(ObjectRef replica) : replica_(std::move(replica)) {}
 
   const Parts& parts() const override { return replica_->parts(); }
   bool MayLend() const override { return replica_->MayLend(); }
@@ -20,7 +20,7 @@ class ReplicaSource final : public SpanSource {
   }
 
  private:
-  const Pin replica_;
+  const ObjectRef replica_;
   const storage::ObjectCursor ahead_{*replica_};
   const storage::ObjectCursor bytes_{*replica_};
   storage::ResidueMaker residues_{*replica_};
@@ -61,7 +61,7 @@ class RelaySource final : public SpanSource {
 
 }  // namespace
 
-std::unique_ptr<SpanSource> SpanSource::Of(Pin replica) {
+std::unique_ptr<SpanSource> SpanSource::Of(ObjectRef replica) {
   return std::make_unique<ReplicaSource>(std::move(replica));
 }
 

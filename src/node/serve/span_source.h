@@ -11,9 +11,9 @@ namespace rangewell::node {
 // Is given the spans of a SpanWalk in order, and keeps their memory from being reused.
 class SpanSource : public Recycled {
  public:
-  static std::unique_ptr<SpanSource> Of(Pin replica);
+  static std::unique_ptr<SpanSource> Of(ObjectRef replica);
   static std::unique_ptr<SpanSource> Of(std::shared_ptr<Relay> relay, Relay::Supply supply);
-  static std::unique_ptr<SpanSource> Of(const storage::DiskPin& copy, std::span<const Extent> extents);
+  static std::unique_ptr<SpanSource> Of(const storage::DiskRef& copy, std::span<const Extent> extents);
   virtual ~SpanSource() = default;
 
   virtual const Parts& parts() const = 0;

@@ -21,7 +21,7 @@ class ViewHandler final : public AnswerHandler {
   void OnAcknowledged(const wire::Ack& ack) override;
   void AwaitEndAfterRevocation();
 
-  std::shared_ptr<void> view_;  // From Sharing::AdmitView. The answer pins its object.
+  std::shared_ptr<void> view_;  // From Sharing::AdmitView. The answer refers to its object.
 };
 
 }  // namespace rangewell::node

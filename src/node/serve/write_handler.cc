@@ -26,7 +26,7 @@ std::optional<WriteHandler::Refusal> WriteHandler::BeginReplica(const std::strin
   if (store.draining()) return Refusal{wire::BUSY, "it is being drained"};
   if (!worker_.sharing().ViewsLeaveRoomFor(size))
     return Refusal{wire::BUSY, "views hold too much of its memory for an object of this size"};
-  Pin object = store.Begin(key, version, size);
+  ObjectRef object = store.Begin(key, version, size);
   if (!object) return Refusal{wire::BUSY, kNoRoom};
   written_.push_back({version, object});
   worker_.WithdrawAt(deadline, version, object);

@@ -9,7 +9,7 @@ namespace {
 
 using storage::DiskCopy;
 using storage::DiskLog;
-using storage::DiskPin;
+using storage::DiskRef;
 using storage::DiskTier;
 using enum DiskTier::Saving;
 
@@ -85,7 +85,7 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
 
 // One damaged copy leaves a drive unsound for a minute, which is no reason to evict other objects.
 bool Store::Disk::CanLeaveMemory(const Replica& replica) {
-  const DiskPin copy = tier_.Open(replica);
+  const DiskRef copy = tier_.Open(replica);
   return copy && !copy->log.resting() && !copy->log.failing() && !replica.client_pinned &&
          (replica.outgoing || !tier_.IsTooLateToMove(replica));
 }
@@ -163,7 +163,7 @@ Store::Disk::ForCopies Store::Disk::RoomForCopies() const {
           later - now};
 }
 
-Pin Store::Disk::Demote(Replica& replica) {
+ObjectRef Store::Disk::Demote(Replica& replica) {
   ++store_.stats_.demotions;
   store_.LeavePolicy(replica);
   tier_.NoteShared(replica, false);
@@ -173,10 +173,10 @@ Pin Store::Disk::Demote(Replica& replica) {
 
 // If it was saved after the damage, that copy fails its own checks when it is read.
 bool Store::Disk::FallBackOnDrive(const Version& version) {
-  Pin damaged;  // Freed after the lock is released.
+  ObjectRef damaged;  // Freed after the lock is released.
   std::lock_guard lock(store_.mutex_);
   Replica* replica = store_.FindPublished(version);
-  const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+  const DiskRef copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
   if (!copy || !copy->ManifestIntact()) return false;
   if (replica->memory != nullptr) damaged = Demote(*replica);
   return true;
@@ -186,7 +186,7 @@ std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
   while (!log.resting()) {
     std::lock_guard lock(store_.mutex_);
     Replica* replica = tier_.NextFor(log);
-    const Pin object = replica != nullptr ? store_.memory_.Open(*replica) : nullptr;
+    const ObjectRef object = replica != nullptr ? store_.memory_.Open(*replica) : nullptr;
     if (!object) break;
     if (!log.Accepts(*replica, *object->manifest()) || !tier_.Expect(log, *replica, Now())) {
       tier_.Decline(*replica);
@@ -202,7 +202,7 @@ std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
   return std::nullopt;
 }
 
-Pin Store::Disk::PinToSave(const DiskCopy& copy) {
+ObjectRef Store::Disk::OpenToSave(const DiskCopy& copy) {
   std::lock_guard lock(store_.mutex_);
   Replica* replica = tier_.Find(copy);
   return replica != nullptr ? store_.memory_.Open(*replica) : nullptr;
@@ -284,7 +284,7 @@ void Store::Disk::Unreadable(const DiskCopy& copy) {
   store_.Lose(*replica, ReplicaEvent::kDamaged);
 }
 
-void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskPin& copy) {
+void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskRef& copy) {
   if (promoting_ || replica.size > store_.capacity() / kLargestPromotionOneIn) return;
   if (replica.reads()->recent(Now()) < kPromoteFromReads) return;
   // Without a lease its disk may yet be disowned.
@@ -311,7 +311,7 @@ void Store::Disk::FetchNext() {
     if (replica == nullptr || replica->memory != nullptr || !store_.leases_.Cover(replica->key_hash(), Now()))
       continue;
     promoting_ = true;
-    const DiskPin copy = tier_.Open(*replica);
+    const DiskRef copy = tier_.Open(*replica);
     copy->log.Post([this, copy] { BeginPromotion(copy); });
   }
 }
@@ -323,7 +323,7 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
   SaveAhead({copy.version}, page_count, kForCopy);
   while (true) {
     const bool has_pages = store_.room_maker().WillHaveRoomFor(page_count);
-    Pin demoted;  // Freed after the lock is released.
+    ObjectRef demoted;  // Freed after the lock is released.
     std::lock_guard lock(store_.mutex_);
     if (has_pages && store_.room_maker().WithinAllowance()) break;
     // Unlike a copy, it cannot wait for the saves that it has just begun.
@@ -338,7 +338,7 @@ bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
           store_.arena_->Allocate(copy.name_space, page_count, pages));
 }
 
-void Store::Disk::BeginPromotion(const DiskPin& copy) {
+void Store::Disk::BeginPromotion(const DiskRef& copy) {
   PageRuns pages;
   if (!TakePagesToPromote(*copy, pages)) {
     std::lock_guard lock(store_.mutex_);
@@ -371,8 +371,8 @@ void Store::Disk::ContinuePromotion() {
 }
 
 void Store::Disk::EndPromotion(bool filled) {
-  const DiskPin copy = filled ? promotion_->copy : nullptr;
-  const Pin object = filled ? promotion_->object : nullptr;
+  const DiskRef copy = filled ? promotion_->copy : nullptr;
+  const ObjectRef object = filled ? promotion_->object : nullptr;
   promotion_.reset();
   if (filled) object->set_manifest(copy->manifest);
   std::lock_guard lock(store_.mutex_);
@@ -385,7 +385,7 @@ void Store::Disk::EndPromotion(bool filled) {
   FetchNext();
 }
 
-void Store::Disk::ReturnToMemory(Replica& replica, const Pin& object, Time now) {
+void Store::Disk::ReturnToMemory(Replica& replica, const ObjectRef& object, Time now) {
   store_.memory_.Admit(replica, object);
   store_.allowance_.Readmit(replica, store_.memory_.Settle(replica));
   store_.EnterMemory(replica, now);

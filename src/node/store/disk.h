@@ -63,9 +63,9 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // The rest are called with the store's lock held.
   storage::DiskTier& tier() { return tier_; }
   // For a replica that is in memory and has been saved. It stays listed.
-  Pin Demote(Replica& replica);
+  ObjectRef Demote(Replica& replica);
   // If a drive has brought this kept replica back, it gets its memory again. Says whether it has.
-  bool AdoptBesideCopy(const Holding& holding, const Pin& object);
+  bool AdoptBesideCopy(const Holding& holding, const ObjectRef& object);
   // Whether a sound drive has it, and would keep it for as long as it deserves.
   bool CanLeaveMemory(const Replica& replica);
   // Whether a put should wait for this replica to be saved, in place of evicting it. It is then on its way to
@@ -87,21 +87,21 @@ class Store::Disk final : private storage::DiskLog::Owner {
   };
   ForCopies RoomForCopies() const;
   // A replica that is not in memory has been read.
-  void ConsiderPromoting(const Replica& replica, const storage::DiskPin& copy);
+  void ConsiderPromoting(const Replica& replica, const storage::DiskRef& copy);
   // A client wants such a replica in memory. It is to ask again while that is on its way.
   Keeping::Outcome Fetch(const Replica& replica);
 
  private:
   struct Promotion {
-    storage::DiskPin copy;
-    Pin object;
+    storage::DiskRef copy;
+    ObjectRef object;
     std::optional<storage::DiskRead> read = {};
     size_t parts_filled = 0;
   };
 
   Time Now() const override { return store_.hooks_.now(); }
   std::optional<storage::DiskLog::Job> NextToSave(storage::DiskLog& log) override;
-  Pin PinToSave(const storage::DiskCopy& copy) override;
+  ObjectRef OpenToSave(const storage::DiskCopy& copy) override;
   void Saved(const storage::DiskLog::Job& job, bool succeeded) override;
   uint64_t NextSegment(const storage::DiskLog& log, uint64_t from) override;
   void SegmentReused(storage::DiskLog& log, const Version& for_version) override;
@@ -124,10 +124,10 @@ class Store::Disk final : private storage::DiskLog::Owner {
 
   void FetchNext();
   bool TakePagesToPromote(const storage::DiskCopy& copy, PageRuns& pages);
-  void BeginPromotion(const storage::DiskPin& copy);
+  void BeginPromotion(const storage::DiskRef& copy);
   void ContinuePromotion();
   void EndPromotion(bool filled);
-  void ReturnToMemory(Replica& replica, const Pin& object, Time now);
+  void ReturnToMemory(Replica& replica, const ObjectRef& object, Time now);
 
   Store& store_;
   storage::DiskTier tier_;                           // Guarded by the store's lock, as are the next two.

@@ -8,7 +8,7 @@ namespace {
 
 using storage::DiskCopy;
 using storage::DiskLog;
-using storage::DiskPin;
+using storage::DiskRef;
 
 bool IsOfTheSamePut(const Replica& replica, const Holding& holding) {
   return replica.published() && replica.key() == holding.key && replica.digest() == holding.digest &&
@@ -54,7 +54,7 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
   std::lock_guard lock(store_.mutex_);
   if (!recovered_) return false;
   if (Replica* listed = store_.index_.Find(listing.holding.version)) {
-    const DiskPin other = tier_.Open(*listed);
+    const DiskRef other = tier_.Open(*listed);
     if (other && StampOn(other->log, *listed) < StampOn(log, *listed))
       IsOfTheSamePut(*listed, listing.holding) ? tier_.EraseCopy(*listed) : DisownCopy(*listed);
   }
@@ -95,7 +95,7 @@ void Store::Disk::AddCopy(DiskLog& log, storage::Listing& listing) {
   KeepToAllowance({holding.version});
 }
 
-bool Store::Disk::AdoptBesideCopy(const Holding& holding, const Pin& object) {
+bool Store::Disk::AdoptBesideCopy(const Holding& holding, const ObjectRef& object) {
   Replica* listed = store_.index_.Find(holding.version);
   if (listed == nullptr || listed->memory != nullptr) return false;
   if (!IsOfTheSamePut(*listed, holding)) {
@@ -166,7 +166,7 @@ void Store::Disk::Disown(const DiskLog& log, uint32_t shard) {
   for (const Holding& holding : store_.ListShard(shard)) {
     std::lock_guard lock(store_.mutex_);
     Replica* replica = store_.FindPublished(holding.version);
-    const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+    const DiskRef copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
     if (copy && &copy->log == &log) DisownCopy(*replica);
   }
 }
@@ -174,7 +174,7 @@ void Store::Disk::Disown(const DiskLog& log, uint32_t shard) {
 const DiskLog* Store::Disk::LogOf(const Version& version) const {
   std::lock_guard lock(store_.mutex_);
   const Replica* replica = store_.FindPublished(version);
-  const DiskPin copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
+  const DiskRef copy = replica != nullptr ? tier_.Open(*replica) : nullptr;
   return copy ? &copy->log : nullptr;
 }
 
@@ -201,7 +201,7 @@ void Store::Disk::Withhold(const DiskLog& log, std::vector<storage::Listing>& he
     std::lock_guard lock(store_.mutex_);
     Replica* replica = tier_.OldestOn(&log);
     if (replica == nullptr) return;
-    const DiskPin copy = tier_.Open(*replica);
+    const DiskRef copy = tier_.Open(*replica);
     held.push_back(ListingOf(*replica, *copy, storage::RankOf(copy->id, used)));
     if (!copy->ManifestIntact()) held.pop_back();
     store_.back_in_memory_.Remove(*replica);

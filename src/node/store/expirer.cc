@@ -57,7 +57,7 @@ bool Store::Expirer::HasExpired(const Version& version, Time now) {
 Time Store::Expirer::SweepExpired(size_t most) {
   const auto relays = relays_.List();
   std::vector<Relay*> expired_relays;
-  std::vector<Pin> expired;  // Freed after the lock is released.
+  std::vector<ObjectRef> expired;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();
   for (const Version& version : expiries_.Due(now, kDroppedAtOnce)) {

@@ -97,7 +97,7 @@ bool Store::QuotaAccount::CanGoToADrive(const Replica& replica) const {
 bool Store::QuotaAccount::SaveWaived(uint64_t mark) {
   if (!disk_) return true;
   for (size_t left = kReplicasPerLock; left > 0; --left) {
-    Pin demoted;  // Freed after the lock is released.
+    ObjectRef demoted;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
     const auto stays = [now = hooks_.now()](const Replica& one) {
       return one.outgoing || one.client_pinned || one.BeingRead(now);
@@ -128,7 +128,7 @@ Store::QuotaAccount::Victim Store::QuotaAccount::ChooseForQuota(uint64_t mark, b
 std::optional<QuotaUse> Store::QuotaAccount::Trim(uint64_t mark, uint64_t gone, uint64_t step,
                                                   TrimScope scope) {
   for (size_t left = kReplicasPerLock; left > 0; --left) {
-    Pin victim;  // Freed after the lock is released.
+    ObjectRef victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
     store_.pinning().EndClientPins();
     Quota& quota = quotas_[mark];
@@ -167,7 +167,7 @@ std::optional<QuotaUse> Store::QuotaAccount::Trim(uint64_t mark, uint64_t gone, 
 }
 
 // A copy that no drive has room for stays in memory, as a surplus copy does.
-Pin Store::QuotaAccount::Yield(Replica& replica) {
+ObjectRef Store::QuotaAccount::Yield(Replica& replica) {
   if (disk_ && disk_->CanLeaveMemory(replica)) {
     if (InPolicy(replica)) disk_->tier().NoteUse(replica);  // A drive does not hear of uses in memory.
     return disk_->Demote(replica);

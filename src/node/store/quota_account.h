@@ -63,7 +63,7 @@ class Store::QuotaAccount {
   void Remove(const Replica& replica);
   void SetCharge(Replica& replica, Charge charge);             // For one that is published and in memory.
   void LetYield(Replica& replica) { yielding_.Add(replica); }  // A drive has it too.
-  Pin Yield(Replica& replica);
+  ObjectRef Yield(Replica& replica);
   bool disks_in_pool() const { return disks_in_pool_; }
 
  private:

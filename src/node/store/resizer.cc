@@ -72,7 +72,7 @@ void Store::Resizer::EvictToShrink(size_t pages, ResizeReport& report) {
   const Arrival cause{{}, Arrival::kRepair};
   if (disk_) disk_->SaveAhead(cause, pages, storage::DiskTier::Saving::kForCopy);
   for (size_t left = kReplicasPerLock; left > 0 && pages > 0; --left) {
-    Pin victim;  // Freed after the lock is released.
+    ObjectRef victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
     Replica* next = disk_ ? disk_->NextSaved() : nullptr;
     if (disk_ && next == nullptr) {
@@ -91,7 +91,7 @@ void Store::Resizer::EvictToShrink(size_t pages, ResizeReport& report) {
 }
 
 bool Store::Resizer::GiveUp(const Version& version) {
-  Pin victim;  // Freed after the lock is released.
+  ObjectRef victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   Replica* replica = store_.FindPublished(version);
   if (replica == nullptr || replica->client_pinned) return false;

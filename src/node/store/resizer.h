@@ -12,8 +12,8 @@ class Store::Resizer {
  public:
   explicit Resizer(Store& store) : store_(store) {}
 
-  // One step towards having that much memory. Gives how many bytes of replicas must
-  // leave before the next can get further. With `evicted`, it takes some out itself, and counts them there.
+  // One step towards having that much memory. Gives how many bytes of replicas must leave before the next can
+  // get further. With `evicted`, it takes some out itself, and counts them there.
   Result<uint64_t> StepTowards(uint64_t memory, ResizeReport* evicted = nullptr);
   bool HasMemory(uint64_t memory) const {
     return arena_->page_count() == arena_->InWholeBlocks(memory >> arena_->page_shift());

@@ -149,7 +149,7 @@ storage::EvictionPolicy::Choice Store::RoomMaker::ChooseVictim(std::optional<uin
 // Offers a spare, or else evicts, or at least gets nearer to one of them. False also if a save is awaited.
 bool Store::RoomMaker::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer) {
   if (store_.resizer().IsShrinking()) return false;
-  Pin victim;  // Freed after the lock is released.
+  ObjectRef victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const auto must_stay = std::bind_front(&Store::MustStay, &store_);
   const auto take = [&](Replica* replica) {

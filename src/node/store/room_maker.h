@@ -64,7 +64,7 @@ class Store::RoomMaker {
   bool RoomIsComing() const;
   std::optional<InTheWay> FindReadsInTheWay(std::string_view name_space);
   void ClearTheWay(const InTheWay& in_the_way, Awaited& awaited);
-  void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
+  void MoveFromUnderReaders(const Version& version, const ObjectRef& object, size_t slab);
 
   // The store, and what this uses of it.
   Store& store_;

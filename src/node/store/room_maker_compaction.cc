@@ -8,7 +8,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr size_t kBytesMovedPerLock = 256 * kKiB;  // Readers wait for the store's lock meanwhile.
-constexpr int kAttemptsToCompact = 3;              // A read may pin an object in mid-move.
+constexpr int kAttemptsToCompact = 3;              // A read may open an object in mid-move.
 
 }  // namespace
 
@@ -92,11 +92,11 @@ void Store::RoomMaker::ClearTheWay(const InTheWay& in_the_way, Awaited& awaited)
 }
 
 // Lists an heir in the object's place, with copies of the pages that lie in the slab.
-void Store::RoomMaker::MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab) {
+void Store::RoomMaker::MoveFromUnderReaders(const Version& version, const ObjectRef& object, size_t slab) {
   if (store_.Peek(version) != object) return;
   const auto moved = object->CopyOutOf(slab);
   if (!moved) return;
-  Pin heir = StoredObject::HeirOf(object);
+  ObjectRef heir = StoredObject::HeirOf(object);
   std::lock_guard lock(mutex_);
   Replica* replica = store_.FindPublished(version);
   if (replica == nullptr || memory_.ObjectOf(*replica) != object.get()) return arena_->Free(moved->copies);

@@ -12,40 +12,41 @@ namespace rangewell::node {
 // turn.
 void Store::RoomMaker::Preempt(const Arrival& arrival, size_t page_count) {
   if (arrival.cause == Arrival::kRepair) return;
-  std::vector<Pin> objects;  // Freed after the lock is released.
+  std::vector<ObjectRef> objects;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   if (std::max(page_count, allowance_.AnnouncedPages(MarkOf(arrival.version))) > arena_->page_count() / 2)
     return;
-  std::vector<storage::Hold> holds;
+  std::vector<storage::PagesInUse> transfers;
   for (const auto& lingering : memory_.lingering()) {
-    if (Pin object = lingering.object.lock(); object && object->preemptions() == 0) {
-      holds.push_back({lingering.version, lingering.pages});
+    if (ObjectRef object = lingering.object.lock(); object && object->preemptions() == 0) {
+      transfers.push_back({lingering.version, lingering.pages});
       objects.push_back(std::move(object));
     }
   }
-  for (Replica* replica : memory_.Held()) {
+  for (Replica* replica : memory_.InUse()) {
     if (replica->overhead == 0) continue;  // It is only a header so far.
-    holds.push_back({replica->version, replica->pages});
+    transfers.push_back({replica->version, replica->pages});
     objects.push_back(memory_.Open(*replica));
   }
   // Even an empty object counts, since its attributes take memory.
-  for (storage::Hold& hold : holds) hold.pages = std::max(hold.pages, arena_->pages_blocked_by_one());
-  const std::vector<size_t> chosen = storage::ChooseToPreempt(holds, {arrival.version, page_count});
+  for (storage::PagesInUse& transfer : transfers)
+    transfer.pages = std::max(transfer.pages, arena_->pages_blocked_by_one());
+  const std::vector<size_t> chosen = storage::ChooseToPreempt(transfers, {arrival.version, page_count});
   for (size_t i : chosen) {
     objects[i]->Preempt();
     ++preemptions_;
-    Replica* listed = store_.FindFilledBy(holds[i].version, objects[i].get());
+    Replica* listed = store_.FindFilledBy(transfers[i].version, objects[i].get());
     if (listed != nullptr && listed->stage < Stage::kPrepared) store_.Unlist(*listed);
   }
   if (!chosen.empty()) hooks_.on_preempted();
 }
 
-// Overlapping reads keep an object pinned for as long as they go on, and must not keep puts out. So readers
+// Overlapping reads keep an object in use for as long as they go on, and must not keep puts out. So readers
 // lose what has gone already, then relays, and then the least read replicas. The memory comes in time for the
 // writer's next attempt.
 void Store::RoomMaker::EvictInUse(const Arrival& arrival, size_t page_count) {
   if (arrival.cause == Arrival::kRepair || store_.resizer().IsShrinking()) return;
-  std::vector<Pin> objects;  // Freed after the lock is released.
+  std::vector<ObjectRef> objects;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();
   // As they will be.
@@ -53,10 +54,10 @@ void Store::RoomMaker::EvictInUse(const Arrival& arrival, size_t page_count) {
   const auto enough = [&] { return pages >= page_count && overhead < allowance_.limit(); };
   if (enough()) return;
 
-  // What is not pinned goes first, and in the usual way, as the writer's bytes arrive.
+  // What is not in use goes first, and in the usual way, as the writer's bytes arrive.
   pages += store_.published_pages_, overhead = memory_.lingering_overhead();
   std::multimap<double, Version> by_reads;
-  for (const Replica* replica : memory_.Held()) {
+  for (const Replica* replica : memory_.InUse()) {
     overhead += replica->overhead;
     if (!replica->published() || replica->client_pinned) continue;
     pages -= replica->pages;
@@ -64,7 +65,7 @@ void Store::RoomMaker::EvictInUse(const Arrival& arrival, size_t page_count) {
   }
   pages -= std::min<size_t>(pages, store_.pinning().cost() / arena_->page_size());
   for (auto& lingering : memory_.lingering()) {
-    const Pin& object = objects.emplace_back(lingering.object.lock());
+    const ObjectRef& object = objects.emplace_back(lingering.object.lock());
     if (!object) overhead -= lingering.overhead;
     if (!object || object->viewed()) continue;
     if (lingering.preempted_at == kNever) object->Preempt();

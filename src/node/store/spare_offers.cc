@@ -21,7 +21,7 @@ bool Store::SpareOffers::WillKeep(const Spare& spare) {
   if (store_.draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
   if (replica->client_pinned && replica->memory != nullptr)
     return leases_.Cover(replica->key_hash(), hooks_.now());
-  const storage::DiskPin copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
+  const storage::DiskRef copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
   const bool next_victim = InPolicy(*replica) ? room_left + policy_->PagesAhead(*replica) < relays_.reserve()
                                               : !copy || storage::DiskTier::IsNearItsEnd(*copy, 32);
   if (copy && !disk_->tier().IsSound(copy->log, hooks_.now())) return false;
@@ -92,7 +92,7 @@ void Store::SpareOffers::Shed(const std::string& address, const std::set<Version
     const bool needed = cause && (cause->cause != Arrival::kRepair || cause->version == offering_for_);
     if (!kept.contains(spare.version) || hooks_.now() >= good_until) {
       spares_.Doubt(spare);
-    } else if (!needed || memory_.IsPinned(spare)) {
+    } else if (!needed || memory_.IsReferenced(spare)) {
       spares_.EndOffer(spare);
     } else {
       ++sheds_;

@@ -47,7 +47,7 @@ struct DiskCopy {
 
   bool ManifestIntact() const { return manifest_checksum == ChecksumOf(*manifest); }
 };
-using DiskPin = std::shared_ptr<const DiskCopy>;
+using DiskRef = std::shared_ptr<const DiskCopy>;
 
 // Shared by all of a node's drives.
 struct DiskCounters {

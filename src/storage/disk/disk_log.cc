@@ -154,8 +154,8 @@ size_t DiskLog::SummaryBytesOf(const Job& job) {
 
 void DiskLog::CopySome(Write& write, size_t most) {
   DiskCopy& copy = *current_->job.copy;
-  const DiskPin& from = current_->job.from;
-  const Pin object = current_->failed || from ? nullptr : owner_.PinToSave(copy);
+  const DiskRef& from = current_->job.from;
+  const ObjectRef object = current_->failed || from ? nullptr : owner_.OpenToSave(copy);
   if (from ? current_->failed || !StillHas(*from) : !object) {
     current_->failed = true;
     return owner_.Saved(std::exchange(current_, nullptr)->job, false);

@@ -1,6 +1,6 @@
 // Writes objects to one drive, one after another, as format.h lays them out.
 //
-// It asks for the next object when it has room for one, so a slow or stalled drive has no queue. It pins an
+// It asks for the next object when it has room for one, so a slow or stalled drive has no queue. It opens an
 // object only while it copies a buffer's worth, so it never keeps a put from that memory.
 #pragma once
 
@@ -24,7 +24,7 @@ class DiskLog {
   struct Job {
     std::shared_ptr<DiskCopy> copy;  // The log fills in its fragments.
     Holding holding;
-    DiskPin from = nullptr;   // If it is moved from this drive's oldest segments, and not saved from memory.
+    DiskRef from = nullptr;   // If it is moved from this drive's oldest segments, and not saved from memory.
     bool unreadable = false;  // That is why its move failed.
   };
 
@@ -36,7 +36,7 @@ class DiskLog {
     // The next object to write, which `log.Accepts`. After nothing, it asks again only when it is woken.
     virtual std::optional<Job> NextToSave(DiskLog& log) = 0;
     // Null if it is no longer wanted.
-    virtual Pin PinToSave(const DiskCopy& copy) = 0;
+    virtual ObjectRef OpenToSave(const DiskCopy& copy) = 0;
     // Follows every job.
     virtual void Saved(const Job& job, bool succeeded) = 0;
     // The sequence of the segment to begin next, from that one on. Those in between keep what they have.
@@ -97,7 +97,7 @@ class DiskLog {
   // are right. `done` says whether all that was so. The owner has heard of it if they are wrong.
   // If they could not be read, the log goes on trying by itself.
   // It gives a number for Abandon, after which a read that has yet to reach the drive never does.
-  uint64_t Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+  uint64_t Read(DiskRef copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
                 std::function<void(bool)> done);
   void Abandon(uint64_t read);
   // As more is waiting to be read, first nothing should be read ahead, then no further read should begin, and
@@ -164,7 +164,7 @@ class DiskLog {
   };
 
   struct QueuedRead {
-    DiskPin copy;
+    DiskRef copy;
     std::vector<Drive::Transfer> transfers;
     std::function<bool()> check;
     uint64_t bytes = 0;
@@ -212,7 +212,7 @@ class DiskLog {
                       const std::function<void()>& then);
   void Retire(Queue& queue);
   bool Judge(const DiskCopy& copy, int error, const std::function<bool()>& check);
-  void Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+  void Reread(const DiskRef& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
               int error);
   void Probe(uint64_t blocks, uint64_t number, int quick);
   void NoteAnswer();

@@ -27,7 +27,7 @@ bool DiskLog::overloaded(bool read_has_begun) const {
   return bytes_being_read_ > (read_has_begun ? kMaxBytesBeingRead : kBeginReadsUpTo);
 }
 
-uint64_t DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+uint64_t DiskLog::Read(DiskRef copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
                        std::function<void(bool)> done) {
   uint64_t bytes = 0;
   for (const Drive::Transfer& transfer : transfers) bytes += transfer.bytes.size();
@@ -94,7 +94,7 @@ bool DiskLog::Judge(const DiskCopy& copy, int error, const std::function<bool()>
   return false;
 }
 
-void DiskLog::Reread(const DiskPin& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
+void DiskLog::Reread(const DiskRef& copy, std::vector<Drive::Transfer> transfers, std::function<bool()> check,
                      int error) {
   ++counters_.errors;
   if (suspects_.size() == kMaxSuspects || !suspects_.insert(copy->version).second) return;

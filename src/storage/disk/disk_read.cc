@@ -20,7 +20,7 @@ class DiskRead::Window {
  public:
   enum State { kReading, kReady, kFailed };
 
-  Window(DiskPin copy, SpanWalk<Extent>& walk) : copy_(std::move(copy)) {
+  Window(DiskRef copy, SpanWalk<Extent>& walk) : copy_(std::move(copy)) {
     std::vector<Run> marks;
     while (!walk.done() && blocks_ < kBlocksPerWindow) {
       const uint64_t before = blocks_;
@@ -140,7 +140,7 @@ class DiskRead::Window {
     return ~state == manifest()->checksum(part);
   }
 
-  const DiskPin copy_;
+  const DiskRef copy_;
   std::vector<Span> spans_;
   std::vector<Run> runs_;
   uint64_t blocks_ = 0;
@@ -162,7 +162,7 @@ size_t DiskRead::MemoryFor(std::span<const Extent> extents) {
          extents.size() * (sizeof(Extent) + sizeof(Span) + sizeof(Piece));
 }
 
-DiskRead::DiskRead(DiskPin copy, std::vector<Extent> extents)
+DiskRead::DiskRead(DiskRef copy, std::vector<Extent> extents)
     : copy_(std::move(copy)), extents_(std::move(extents)), walk_(copy_->manifest->parts(), extents_) {
   Release();
 }

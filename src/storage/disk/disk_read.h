@@ -20,7 +20,7 @@ class DiskRead {
   static size_t MemoryFor(std::span<const Extent> extents);
 
   // The extents are as for a SpanWalk.
-  DiskRead(DiskPin copy, std::vector<Extent> extents);
+  DiskRead(DiskRef copy, std::vector<Extent> extents);
   DiskRead(const DiskRead&) = delete;
   ~DiskRead();
 
@@ -41,7 +41,7 @@ class DiskRead {
  private:
   class Window;
 
-  const DiskPin copy_;
+  const DiskRef copy_;
   const std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;  // Up to the end of the last window.
   std::deque<std::shared_ptr<Window>> windows_;

@@ -119,7 +119,7 @@ void DiskTier::Admit(Replica& replica, Saving saving) {
 }
 
 bool DiskTier::IsTooLateToMove(const Replica& replica) const {
-  const DiskPin copy = Open(replica);
+  const DiskRef copy = Open(replica);
   return copy && IsWithin(*copy, replica.size);
 }
 
@@ -154,7 +154,7 @@ void DiskTier::EraseIfIdle(Entry& entry) {
   if (!entry.copy && !entry.replica->outgoing) entries_.erase(entry.replica->version);
 }
 
-DiskPin DiskTier::Open(const Replica& replica) const {
+DiskRef DiskTier::Open(const Replica& replica) const {
   const auto found = entries_.find(replica.version);
   return found != entries_.end() && found->second.saved() ? found->second.copy : nullptr;
 }
@@ -279,7 +279,7 @@ void DiskTier::Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy, int rank)
 }
 
 void DiskTier::NoteUse(const Replica& replica) {
-  const DiskPin copy = Open(replica);
+  const DiskRef copy = Open(replica);
   if (!copy) return;
   OnDrive& drive = DriveOf(copy->log);
   drive.retention.NoteUse(entries_.at(replica.version).on_drive);
@@ -300,7 +300,7 @@ uint64_t DiskTier::NextSegment(const DiskLog& log, uint64_t from) {
 }
 
 DiskLog::Job DiskTier::BeginMoving(const Replica& replica) {
-  DiskPin from = Open(replica);
+  DiskRef from = Open(replica);
   DriveOf(from->log).retention.BeginMoving(entries_.at(replica.version).on_drive);
   auto copy = std::make_shared<DiskCopy>(*from);
   copy->fragments.clear();

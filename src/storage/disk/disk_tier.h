@@ -52,7 +52,7 @@ class DiskTier {
   void Wake(const DiskLog* but = nullptr) const;
   // It is no longer outgoing, since it is wanted in memory or has left that. Any copy of it stays.
   void Recall(Replica& replica);
-  DiskPin Open(const Replica& replica) const;  // Null unless it has been saved.
+  DiskRef Open(const Replica& replica) const;  // Null unless it has been saved.
   void Erase(Replica& replica);
   void EraseCopy(Replica& replica);  // If it is outgoing, it waits for a drive again.
   // The same to make room, but it waits only once. Otherwise saves could displace each other for ever.

@@ -12,13 +12,13 @@
 namespace rangewell::storage {
 
 // Pages that eviction cannot free. Its version tells its namespace.
-struct Hold {
+struct PagesInUse {
   Version version;
   size_t pages = 0;
 };
 
-// The indices of the holds to end, so that the namespace of `wanted` can have its pages. A namespace loses a
-// hold only while it holds more than that one then would, so nobody is pushed below an equal share.
-std::vector<size_t> ChooseToPreempt(const std::vector<Hold>& holds, const Hold& wanted);
+// The indices of the transfers to end, so that the namespace of `wanted` can have its pages. A namespace
+// loses one only while it has more than that one then would, so nobody is pushed below an equal share.
+std::vector<size_t> ChooseToPreempt(const std::vector<PagesInUse>& transfers, const PagesInUse& wanted);
 
 }  // namespace rangewell::storage

@@ -3,10 +3,10 @@
 namespace rangewell::storage {
 namespace {
 
-// For a Pin that is copied only under a lock which the caller holds. Taking and dropping a copy orders what
-// follows after whatever the last user of another copy did, which use_count alone does not.
-bool IsOnlyPin(const Pin& pin) {
-  const Pin copy = pin;  // NOLINT(performance-unnecessary-copy-initialization)
+// For an ObjectRef that is copied only under a lock which the caller holds. Taking and dropping a copy orders
+// what follows after whatever the last user of another copy did, which use_count alone does not.
+bool IsOnlyRef(const ObjectRef& ref) {
+  const ObjectRef copy = ref;  // NOLINT(performance-unnecessary-copy-initialization)
   return copy.use_count() == 2;
 }
 
@@ -26,7 +26,7 @@ void MemoryTier::CountFilling(const Replica& replica, size_t change) {
   if (pages == 0) filling_.erase(replica.mark());
 }
 
-void MemoryTier::Admit(Replica& replica, Pin object) {
+void MemoryTier::Admit(Replica& replica, ObjectRef object) {
   replica.pages = static_cast<uint32_t>(object->page_count());
   CountFilling(replica, replica.pages);
   Occupy(replica, object->runs());
@@ -63,14 +63,14 @@ MemoryTier::Unpacked& MemoryTier::Unpack(Replica& replica) {
   return *UnpackedOf(replica);
 }
 
-Pin MemoryTier::Open(Replica& replica) {
+ObjectRef MemoryTier::Open(Replica& replica) {
   Unpacked& copy = Unpack(replica);
-  Pin pin = copy.object;
+  ObjectRef ref = copy.object;
   if (!copy.is_linked()) Watch(copy);
-  return pin;
+  return ref;
 }
 
-// Each that joins the list has two others looked at, so it holds few that are no longer pinned.
+// Each that joins the list has two others looked at, so it holds few that are no longer referenced.
 void MemoryTier::Watch(Unpacked& copy) {
   for (int i = 0; i < 2 && !watched_.empty(); ++i) {
     if (!Unwatch(watched_.front())) watched_.splice(watched_.end(), watched_, watched_.begin());
@@ -80,7 +80,7 @@ void MemoryTier::Watch(Unpacked& copy) {
 
 // False if it must still be watched.
 bool MemoryTier::Unwatch(Unpacked& copy) {
-  if (!copy.replica.published() || !IsOnlyPin(copy.object)) return false;
+  if (!copy.replica.published() || !IsOnlyRef(copy.object)) return false;
   copy.unlink();
   if (PackedObject::SizeFor(*copy.object)) {
     copy.replica.memory = PackedObject::Pack(*copy.object).release();
@@ -89,9 +89,9 @@ bool MemoryTier::Unwatch(Unpacked& copy) {
   return true;
 }
 
-Pin MemoryTier::Erase(Replica& replica) {
+ObjectRef MemoryTier::Erase(Replica& replica) {
   if (!replica.published()) CountFilling(replica, -size_t{replica.pages});
-  Pin object;
+  ObjectRef object;
   if (Unpacked* copy = UnpackedOf(replica)) {
     object = std::move(copy->object);
     delete copy;
@@ -107,9 +107,9 @@ Pin MemoryTier::Erase(Replica& replica) {
   return object;
 }
 
-bool MemoryTier::IsPinned(const Replica& replica) const {
+bool MemoryTier::IsReferenced(const Replica& replica) const {
   const Unpacked* copy = UnpackedOf(replica);
-  return copy != nullptr && !IsOnlyPin(copy->object);
+  return copy != nullptr && !IsOnlyRef(copy->object);
 }
 
 StoredObject* MemoryTier::ObjectOf(const Replica& replica) const {
@@ -117,15 +117,15 @@ StoredObject* MemoryTier::ObjectOf(const Replica& replica) const {
   return copy != nullptr ? copy->object.get() : nullptr;
 }
 
-std::vector<Replica*> MemoryTier::Held() const {
-  std::vector<Replica*> held;
+std::vector<Replica*> MemoryTier::InUse() const {
+  std::vector<Replica*> in_use;
   for (const Unpacked& copy : watched_) {
-    if (!copy.replica.published() || !IsOnlyPin(copy.object)) held.push_back(&copy.replica);
+    if (!copy.replica.published() || !IsOnlyRef(copy.object)) in_use.push_back(&copy.replica);
   }
-  return held;
+  return in_use;
 }
 
-void MemoryTier::Linger(const Version& version, const Pin& object, size_t overhead) {
+void MemoryTier::Linger(const Version& version, const ObjectRef& object, size_t overhead) {
   lingering_.push_back({version, PagesIn(object->owned_runs()), overhead, object});
   lingering_overhead_ += overhead;
   if (lingering_.size() > sweep_lingering_at_) SweepLingering();

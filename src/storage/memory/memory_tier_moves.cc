@@ -5,13 +5,13 @@ namespace rangewell::storage {
 
 // Relays and lingering objects are in the arena's count of a slab, and not in the tier's.
 std::optional<size_t> MemoryTier::FirstMovable(std::span<const Arena::Occupancy> slabs) const {
-  std::vector<bool> pinned(slabs_.size());
-  for (const Replica* replica : Held()) {
-    if (!IsPinned(*replica)) continue;
-    for (const PageRun& run : ObjectOf(*replica)->runs()) pinned[arena_->SlabOf(run.first)] = true;
+  std::vector<bool> referenced(slabs_.size());
+  for (const Replica* replica : InUse()) {
+    if (!IsReferenced(*replica)) continue;
+    for (const PageRun& run : ObjectOf(*replica)->runs()) referenced[arena_->SlabOf(run.first)] = true;
   }
   for (const auto& [slab, used_pages] : slabs) {
-    if (!pinned[slab] && slabs_[slab].pages == used_pages) return slab;
+    if (!referenced[slab] && slabs_[slab].pages == used_pages) return slab;
   }
   return std::nullopt;
 }
@@ -19,8 +19,8 @@ std::optional<size_t> MemoryTier::FirstMovable(std::span<const Arena::Occupancy>
 size_t MemoryTier::MoveSomeOutOf(size_t slab, size_t max_pages) {
   if (slabs_[slab].replicas.empty()) return 0;
   Replica& replica = slabs_[slab].replicas.front();
-  if (IsPinned(replica)) return 0;
-  const Pin object = Open(replica);
+  if (IsReferenced(replica)) return 0;
+  const ObjectRef object = Open(replica);
   const auto relocation = object->CopyOutOf(slab, max_pages);
   if (!relocation) return 0;
   Vacate(replica, object->runs());
@@ -33,8 +33,8 @@ size_t MemoryTier::MoveSomeOutOf(size_t slab, size_t max_pages) {
 std::optional<MemoryTier::InTheWay> MemoryTier::FindReadsInTheWay(std::span<const Arena::Occupancy> slabs) {
   std::vector<size_t> pages;  // Those that would move or be freed.
   for (const Occupants& occupants : slabs_) pages.push_back(occupants.pages);
-  std::vector<std::vector<std::pair<Version, Pin>>> read(slabs_.size());
-  const auto count = [&](const Version& version, const Pin& object, bool listed, bool being_read) {
+  std::vector<std::vector<std::pair<Version, ObjectRef>>> read(slabs_.size());
+  const auto count = [&](const Version& version, const ObjectRef& object, bool listed, bool being_read) {
     const bool viewed = object->viewed();
     for (const PageRun& run : object->owned_runs()) {
       const size_t slab = arena_->SlabOf(run.first);
@@ -44,10 +44,10 @@ std::optional<MemoryTier::InTheWay> MemoryTier::FindReadsInTheWay(std::span<cons
         read[slab].emplace_back(version, object);
     }
   };
-  for (const Replica* replica : Held())
+  for (const Replica* replica : InUse())
     count(replica->version, UnpackedOf(*replica)->object, /*listed=*/true, replica->published());
   for (const Lingering& entry : lingering_) {
-    if (const Pin object = entry.object.lock()) count(entry.version, object, /*listed=*/false, true);
+    if (const ObjectRef object = entry.object.lock()) count(entry.version, object, /*listed=*/false, true);
   }
   for (const auto& [slab, used_pages] : slabs) {
     if (pages[slab] == used_pages) return InTheWay{slab, std::move(read[slab])};
@@ -55,8 +55,8 @@ std::optional<MemoryTier::InTheWay> MemoryTier::FindReadsInTheWay(std::span<cons
   return std::nullopt;
 }
 
-void MemoryTier::Relocate(Replica& replica, Pin heir, const PagedBytes::Relocation& relocation) {
-  const Pin object = std::exchange(UnpackedOf(replica)->object, std::move(heir));
+void MemoryTier::Relocate(Replica& replica, ObjectRef heir, const PagedBytes::Relocation& relocation) {
+  const ObjectRef object = std::exchange(UnpackedOf(replica)->object, std::move(heir));
   Vacate(replica, object->runs());
   object->Bequeath(UnpackedOf(replica)->object, relocation);
   Occupy(replica, relocation.runs);

@@ -8,7 +8,7 @@
 
 namespace rangewell::storage {
 
-// The object stays pinned meanwhile. It is quickest if the offsets rise.
+// The object stays referenced meanwhile. It is quickest if the offsets rise.
 class ObjectCursor {
  public:
   // NOLINTNEXTLINE(google-explicit-constructor)

@@ -42,8 +42,9 @@ PackedObject::Ptr PackedObject::Pack(StoredObject& object) {
   return packed;
 }
 
-Pin PackedObject::Unpack(std::shared_ptr<Arena> arena, std::string_view name_space, uint64_t size) const {
-  Pin object = std::make_shared<StoredObject>(std::move(arena), runs(), size, std::string(name_space));
+ObjectRef PackedObject::Unpack(std::shared_ptr<Arena> arena, std::string_view name_space,
+                               uint64_t size) const {
+  ObjectRef object = std::make_shared<StoredObject>(std::move(arena), runs(), size, std::string(name_space));
   const std::span marks(reinterpret_cast<const uint32_t*>(runs().data() + run_count_),
                         object->marks().size());
   const std::span checksums(marks.data() + marks.size(), object->parts().count());

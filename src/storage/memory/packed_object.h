@@ -23,7 +23,7 @@ class PackedObject : public MemoryCopy {
   // Takes the object's pages, which it does not free by itself.
   static Ptr Pack(StoredObject& object);
   // The result owns the pages.
-  Pin Unpack(std::shared_ptr<Arena> arena, std::string_view name_space, uint64_t size) const;
+  ObjectRef Unpack(std::shared_ptr<Arena> arena, std::string_view name_space, uint64_t size) const;
 
   std::span<const PageRun> runs() const { return {reinterpret_cast<const PageRun*>(this + 1), run_count_}; }
 

@@ -64,7 +64,7 @@ class PagedBytes {
   std::optional<Relocation> CopyOutOf(size_t slab, size_t max_pages = SIZE_MAX) const;
   // Frees the pages that were copied. Nobody else may be using any of its bytes.
   void MoveTo(const Relocation& relocation);
-  // Gives `heir` the new place. It then frees only the pages that were copied, and pins the heir for the
+  // Gives `heir` the new place. It then frees only the pages that were copied, and keeps the heir for the
   // rest. Its readers may go on meanwhile.
   void Bequeath(const std::shared_ptr<PagedBytes>& heir, const Relocation& relocation);
   std::span<const PageRun> owned_runs() const { return heir_ ? left_behind_ : runs_; }

@@ -23,8 +23,9 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::span<const PageRun
       marks_(std::make_unique_for_overwrite<uint32_t[]>((size >> mark_shift_) + 1)) {}
 
 // Nothing is worked out afresh, so that any damage still shows.
-Pin StoredObject::HeirOf(const Pin& object) {
-  Pin heir = std::make_shared<StoredObject>(object->arena(), PageRuns(), object->size(), object->name_space_);
+ObjectRef StoredObject::HeirOf(const ObjectRef& object) {
+  ObjectRef heir =
+      std::make_shared<StoredObject>(object->arena(), PageRuns(), object->size(), object->name_space_);
   heir->SetTables(object->marks(), object->manifest_, object->manifest_checksum_);
   heir->predecessor_ = object;
   return heir;

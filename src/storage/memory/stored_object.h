@@ -53,8 +53,8 @@ class StoredObject : public PagedBytes {
   uint32_t manifest_checksum() const { return manifest_checksum_; }
   void SetTables(std::span<const uint32_t> marks, Manifest::Ptr manifest, uint32_t manifest_checksum);
 
-  // This rises when its memory is wanted for a put. Whoever has had a Pin since before should then give it
-  // up.
+  // This rises when its memory is wanted for a put. Whoever has had an ObjectRef since before should then
+  // give it up.
   uint32_t preemptions() const { return preemptions_; }
   void Preempt() { ++preemptions_; }
 
@@ -81,7 +81,7 @@ class StoredObject : public PagedBytes {
   std::atomic<uint32_t> preemptions_ = 0;
 };
 
-// While any Pin exists, the object's memory is not reused.
-using Pin = std::shared_ptr<StoredObject>;
+// While any ObjectRef exists, the object's memory is not reused.
+using ObjectRef = std::shared_ptr<StoredObject>;
 
 }  // namespace rangewell::storage

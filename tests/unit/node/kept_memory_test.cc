@@ -52,7 +52,7 @@ struct Process {
   bool Put(uint64_t number, size_t size, bool publish = true) {
     now += 1s;
     const Version version = VersionOf(number);
-    const Pin object = store.Begin(KeyOf(number), version, size);
+    const ObjectRef object = store.Begin(KeyOf(number), version, size);
     if (!object || !store.Grow(version, *object, size)) {
       store.Drop(KeyOf(number), version);
       return false;
@@ -100,7 +100,7 @@ struct Process {
     std::vector<uint64_t> numbers;
     for (const Holding& holding : holdings) {
       const uint64_t number = numbers.emplace_back(std::stoul(holding.key.substr(holding.key.find('/') + 1)));
-      const Pin object = store.Peek(VersionOf(number));
+      const ObjectRef object = store.Peek(VersionOf(number));
       std::string bytes;
       object->ForEachBuffer(0, object->size(), [&](Buffer from) {
         bytes.append(reinterpret_cast<const char*>(from.data()), from.size());
@@ -202,7 +202,7 @@ TEST(KeptMemory, TheOldMemoryIsNeitherWrittenNorShown) {
   std::vector<std::string> seen;
   for (const io::Descriptor& slab : mapped_by_a_client) seen.push_back(BytesOf(slab));
   ASSERT_TRUE(successor.Restore(old.Save()).ok());
-  const Pin object = successor.store.Peek(Process::VersionOf(599));
+  const ObjectRef object = successor.store.Peek(Process::VersionOf(599));
   const auto shown = [&] {
     return successor.arena->SharedSlabAt(object->At(0, 1).data(), access::Grant::Everything());
   };
@@ -361,11 +361,11 @@ TEST(KeptRecords, ARestartEvictsNothingForAnAllowanceThatWasOverdrawn) {
   before.attributes.assign(100'000, 'a');
   uint64_t number = 0;
   while (before.store.stats().evictions == 0) ASSERT_TRUE(before.Put(++number, 0));
-  std::vector<Pin> begun;
+  std::vector<ObjectRef> begun;
   for (uint64_t next = number + 1; next <= number + 20; ++next)
     begun.push_back(before.store.Begin(Process::KeyOf(next), Process::VersionOf(next), 0));
   const Manifest::Ptr manifest = Manifest::Make(0, {}, before.attributes);
-  for (const Pin& object : begun) {
+  for (const ObjectRef& object : begun) {
     const Version version = Process::VersionOf(++number);
     ASSERT_TRUE(before.store.Seal(version, *object, manifest));
     ASSERT_TRUE(

@@ -21,7 +21,7 @@ class NamespacesTest : public testing::Test {
     for (int i = 0; i < count; ++i, now_ += pace_) {
       const std::string key = fmt::format("{}/{}", name_space, ++puts_);
       const Version version = versions.emplace_back(NewVersion(key, {0, puts_}));
-      const Pin object = store_.Begin(key, version, kSize);
+      const ObjectRef object = store_.Begin(key, version, kSize);
       EXPECT_TRUE(object && store_.Grow(version, *object, kSize) && store_.Seal(version, *object, manifest) &&
                   store_.Publish(key, version, manifest->Digest(), {}, {}, copy));
     }
@@ -29,10 +29,10 @@ class NamespacesTest : public testing::Test {
   }
 
   // A put that has all its bytes, and no commit yet. Null if it was refused.
-  Pin Fill(const std::string& name_space, uint64_t size) {
+  ObjectRef Fill(const std::string& name_space, uint64_t size) {
     const std::string key = fmt::format("{}/{}", name_space, ++puts_);
     const Version version = NewVersion(key, {0, puts_});
-    Pin object = store_.Begin(key, version, size);
+    ObjectRef object = store_.Begin(key, version, size);
     for (uint64_t bytes = kSize; object && bytes <= size; bytes += kSize) {
       if (!store_.Grow(version, *object, bytes)) store_.Withdraw(version, std::exchange(object, nullptr));
     }
@@ -104,23 +104,23 @@ TEST_F(NamespacesTest, AFloodTakesNothingThatALargerNamespaceIsReadingAllTheTime
 
 TEST_F(NamespacesTest, PutsUnderWayCountAsTheirNamespacesAndTakeNothingThatASmallerOneUses) {
   const std::vector<Version> used = Put("small", 40);
-  std::vector<Pin> flood;
-  while (const Pin object = Fill("flood", 16 * kSize)) flood.push_back(object);
+  std::vector<ObjectRef> flood;
+  while (const ObjectRef object = Fill("flood", 16 * kSize)) flood.push_back(object);
   EXPECT_EQ(flood.size(), 13U);
   EXPECT_EQ(Read(used), 40);
 
   // Nor do they keep its puts out, or make those evict its own.
   EXPECT_FALSE(Fill("small", 16 * kSize));
-  std::erase_if(flood, [](const Pin& object) { return object->preemptions() > 0; });
+  std::erase_if(flood, [](const ObjectRef& object) { return object->preemptions() > 0; });
   Put("small", 16);
   EXPECT_EQ(Read(used), 40);
 }
 
 TEST_F(NamespacesTest, NorWhatItIsSending) {
   const std::vector<Version> used = Put("small", 40);
-  std::vector<Pin> pins;
-  std::ranges::transform(used, std::back_inserter(pins), std::bind_front(&Store::Use, &store_));
-  while (const Pin object = Fill("flood", 16 * kSize)) pins.push_back(object);
+  std::vector<ObjectRef> refs;
+  std::ranges::transform(used, std::back_inserter(refs), std::bind_front(&Store::Use, &store_));
+  while (const ObjectRef object = Fill("flood", 16 * kSize)) refs.push_back(object);
   EXPECT_EQ(Read(used), 40);
 }
 

@@ -38,7 +38,7 @@ class OverflowTest : public testing::Test {
     const uint64_t number = puts_++;
     const Version version = VersionFor(number);
     now_ += 1s;
-    const Pin object = store_->Begin(KeyFor(number), version, kSize);
+    const ObjectRef object = store_->Begin(KeyFor(number), version, kSize);
     Store::Awaited awaited{.may_await_saves_until = kNever};
     for (; !store_->Grow(version, *object, kSize, Arrival::kPut, &awaited); RunDrive())
       RW_CHECK(awaited.saves);

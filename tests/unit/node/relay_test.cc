@@ -120,7 +120,7 @@ class Relayed : public testing::Test {
   RelayCache cache_{arena_, {.wanted = [](const Version&) {}, .lost = [](const Relay&) {}}};
   std::vector<std::byte> data_;
   Manifest::Ptr manifest_;
-  Pin replica_;
+  ObjectRef replica_;
   std::shared_ptr<Relay> relay_;
 };
 

@@ -50,7 +50,7 @@ class RoomTest : public testing::Test {
   void Write(Arrival::Cause cause, std::optional<Age> copy = {}) {
     const uint64_t number = written_++;
     const Version version = VersionFor(number);
-    const Pin object = store_->Begin(KeyFor(number), version, size_, cause);
+    const ObjectRef object = store_->Begin(KeyFor(number), version, size_, cause);
     RW_CHECK(object != nullptr);
     Store::Awaited awaited{.may_await_keepers = cause == Arrival::kPut,
                            .may_await_saves_until = now_ + patience_};
@@ -277,7 +277,7 @@ TEST_F(RoomTest, AndAPutThatFindsAllThatIsSavedBeingSent) {
   patience_ = 5s;
   Start(16 * kMiB, {64 * kMiB});
   Put(200);
-  std::vector<Pin> being_sent;
+  std::vector<ObjectRef> being_sent;
   for (const Holding& holding : store_->List()) {
     if (store_->disk()->LogOf(holding.version) != nullptr)
       being_sent.push_back(store_->Peek(holding.version));

@@ -22,7 +22,7 @@ class Slabs : public testing::Test {
   Version Put(const std::string& name_space, uint64_t size = kSize, std::string_view attributes = "") {
     const std::string key = name_space + "/key";
     const Version version = NewVersion(key, {0, ++puts_});
-    const Pin object = store_.Begin(key, version, size);
+    const ObjectRef object = store_.Begin(key, version, size);
     if (!object || !store_.Grow(version, *object, size)) {
       ADD_FAILURE() << "no room for " << key;
       return version;
@@ -39,8 +39,8 @@ class Slabs : public testing::Test {
 
   static int FillOf(const Version& version) { return static_cast<int>(version.low % 255 + 1); }
 
-  std::vector<std::pair<Holding, Pin>> Held() {
-    std::vector<std::pair<Holding, Pin>> held;
+  std::vector<std::pair<Holding, ObjectRef>> Held() {
+    std::vector<std::pair<Holding, ObjectRef>> held;
     for (const Holding& holding : store_.List()) held.emplace_back(holding, store_.Peek(holding.version));
     return held;
   }
@@ -80,27 +80,27 @@ TEST_F(Slabs, FreePagesPassToAnotherNamespaceWithoutAnEviction) {
 }
 
 TEST_F(Slabs, PinnedPagesAreNotMoved) {
-  const Pin pinned = store_.Peek(FillAndThin("first").back());
-  const std::vector<PageRun> before(pinned->runs().begin(), pinned->runs().end());
+  const ObjectRef referenced = store_.Peek(FillAndThin("first").back());
+  const std::vector<PageRun> before(referenced->runs().begin(), referenced->runs().end());
   Put("second", kMemory * 4 / 10);
-  EXPECT_TRUE(std::ranges::equal(pinned->runs(), before));
+  EXPECT_TRUE(std::ranges::equal(referenced->runs(), before));
   ExpectIntactAndApart();
 }
 
 TEST_F(Slabs, AWriteThatPinnedSlabsKeepOutEvictsHardlyAnything) {
-  std::vector<Pin> pins;
+  std::vector<ObjectRef> refs;
   for (size_t i = 0; i < kMemory / kSize * 95 / 100; ++i) {
     const Version version = Put("first");
-    if (i % 8 == 0) pins.push_back(store_.Peek(version));
+    if (i % 8 == 0) refs.push_back(store_.Peek(version));
   }
   const Version version = NewVersion("second/key", {});
-  const Pin next = store_.Begin("second/key", version, 4 * kMiB);
+  const ObjectRef next = store_.Begin("second/key", version, 4 * kMiB);
   EXPECT_FALSE(store_.Grow(version, *next, 4 * kMiB));
   EXPECT_GT(store_.stats().object_bytes, kMemory * 2 / 3);
 }
 
 TEST_F(Slabs, ViewsInNearlyEmptySlabsKeepNoPutOut) {
-  std::vector<Pin> viewed;
+  std::vector<ObjectRef> viewed;
   std::vector<Version> padding;
   for (int i = 0; i < 2; ++i) {
     ++viewed.emplace_back(store_.Peek(Put("first", 4096)))->views;
@@ -112,13 +112,13 @@ TEST_F(Slabs, ViewsInNearlyEmptySlabsKeepNoPutOut) {
 }
 
 TEST_F(Slabs, ReadsThatKeepASlabFromAnotherNamespaceAreCutOffAndNothingIsEvicted) {
-  std::vector<Pin> reads;
+  std::vector<ObjectRef> reads;
   for (const Version& version : FillAndThin("first")) reads.push_back(store_.Use(version));
   credentials_->Replace(ServerKeys("revoke someone"));
   const Version version = NewVersion("first/key", {});
-  const Pin next = store_.Begin("first/key", version, 2 * kMiB);
+  const ObjectRef next = store_.Begin("first/key", version, 2 * kMiB);
   ASSERT_FALSE(store_.Grow(version, *next, 2 * kMiB));
-  std::erase_if(reads, [](const Pin& read) { return read->preemptions() > 0; });
+  std::erase_if(reads, [](const ObjectRef& read) { return read->preemptions() > 0; });
   EXPECT_TRUE(store_.Grow(version, *next, 2 * kMiB));
   EXPECT_EQ(store_.stats().evictions, 0U);
 }
@@ -128,8 +128,8 @@ TEST_F(Slabs, ReadersWhoComeBackAtOnceKeepNoSlabFromAnotherNamespace) {
   const Version large = Put("first", kMemory * 45 / 100);
   for (size_t i = 0; i < kept.size(); i += 2) store_.Drop("first/key", kept[i]);
   const Version version = NewVersion("second/key", {});
-  const Pin next = store_.Begin("second/key", version, 6 * kMiB);
-  Pin read = store_.Use(large);
+  const ObjectRef next = store_.Begin("second/key", version, 6 * kMiB);
+  ObjectRef read = store_.Use(large);
   for (int slabs = 0; !store_.Grow(version, *next, 6 * kMiB); ++slabs) {
     ASSERT_LT(slabs, 16);
     Put("first");  // It must not be given the pages that the slow reader has.
@@ -145,9 +145,9 @@ TEST_F(Slabs, AMovedObjectsPagesAreFreedOnceAndOnlyAfterItsLastReader) {
   const std::vector<Version> kept = FillAndThin("first");
   const Version large = Put("first", kMemory * 45 / 100);
   for (const Version& version : kept) store_.Drop("first/key", version);
-  Pin read = store_.Use(large);
+  ObjectRef read = store_.Use(large);
   const Version version = NewVersion("second/key", {});
-  const Pin next = store_.Begin("second/key", version, 6 * kMiB);
+  const ObjectRef next = store_.Begin("second/key", version, 6 * kMiB);
   ASSERT_FALSE(store_.Grow(version, *next, 6 * kMiB));
   ASSERT_NE(store_.Peek(large), read);
   const uint64_t moved = store_.stats().moved_bytes;
@@ -168,14 +168,14 @@ TEST_F(Slabs, OneObjectInUseInEverySlabCostsTheOthersNothing) {
     const std::vector<Version> kept = FillAndThin("first");
     const Version large = NewVersion("first/key", {1, ++puts_});
     const uint64_t size = kMemory * 45 / 100;
-    const Pin pin =
+    const ObjectRef ref =
         use == "written" ? store_.Begin("first/key", large, size) : store_.Use(Put("first", size));
-    ASSERT_TRUE(use != "written" || store_.Grow(large, *pin, size));
+    ASSERT_TRUE(use != "written" || store_.Grow(large, *ref, size));
     if (use == "removed") store_.Drop("first/key", NewVersion("first/key", {0, puts_}));
-    pin->views = use == "viewed" ? 1 : 0;
+    ref->views = use == "viewed" ? 1 : 0;
     for (size_t i = 0; i < kept.size(); i += 2) store_.Drop("first/key", kept[i]);
     const Version version = NewVersion("second/key", {0, ++puts_});
-    const Pin next = store_.Begin("second/key", version, 4 * kMiB);
+    const ObjectRef next = store_.Begin("second/key", version, 4 * kMiB);
     EXPECT_FALSE(store_.Grow(version, *next, 4 * kMiB));
     EXPECT_EQ(store_.stats().evictions, 0U) << use;
   }
@@ -184,7 +184,7 @@ TEST_F(Slabs, OneObjectInUseInEverySlabCostsTheOthersNothing) {
 TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
   const Version removed = Put("first", kMemory / 2), hot = Put("first", kMemory / 8);
   Put("first", kMemory / 4);
-  const Pin slow_read = store_.Use(removed);
+  const ObjectRef slow_read = store_.Use(removed);
   store_.Drop("first/key", removed);
   store_.Use(hot);
   ASSERT_FALSE(store_.Begin("first/key", NewVersion("first/key", {}), kMemory * 3 / 4));
@@ -194,20 +194,20 @@ TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
 
 TEST_F(Slabs, ReadersOfLargeAttributesKeepNoPutOut) {
   const std::string attributes(256 * kKiB, 'a');
-  std::vector<Pin> reads;
+  std::vector<ObjectRef> reads;
   while (reads.size() * attributes.size() < storage::Allowance::BaseFor(kMemory))
     reads.push_back(store_.Use(Put("first", 1, attributes)));
   const Version version = NewVersion("first/key", {});
-  const Pin next = store_.Begin("first/key", version, 1);
+  const ObjectRef next = store_.Begin("first/key", version, 1);
   ASSERT_FALSE(store_.Grow(version, *next, 1));
-  std::erase_if(reads, [](const Pin& read) { return read->preemptions() > 0; });
+  std::erase_if(reads, [](const ObjectRef& read) { return read->preemptions() > 0; });
   EXPECT_TRUE(store_.Grow(version, *next, 1));
 }
 
 TEST_F(Slabs, ASlabHoldsNothingOfItsLastNamespace) {
   store_.Drop("first/key", Put("first", kMemory));
   const Version version = NewVersion("second/key", {});
-  const Pin next = store_.Begin("second/key", version, kMemory);
+  const ObjectRef next = store_.Begin("second/key", version, kMemory);
   ASSERT_TRUE(store_.Grow(version, *next, kMemory));
   next->ForEachBuffer(0, kMemory, [](Buffer bytes) {
     ASSERT_EQ(static_cast<size_t>(std::ranges::count(bytes, std::byte{0})), bytes.size());
@@ -217,11 +217,11 @@ TEST_F(Slabs, ASlabHoldsNothingOfItsLastNamespace) {
 TEST_F(Slabs, AfterARevocationNewObjectsGoInNewSlabsAndOldOnesStay) {
   const std::vector<Version> old = FillAndThin("first");
   credentials_->Replace(ServerKeys("revoke someone"));
-  const Pin fresh = store_.Peek(Put("first", kMemory * 4 / 10));
+  const ObjectRef fresh = store_.Peek(Put("first", kMemory * 4 / 10));
   std::set<size_t> its_slabs;
   for (const PageRun& run : fresh->runs()) its_slabs.insert(arena_->SlabOf(run.first));
   for (const Version& version : old) {
-    const Pin object = store_.Peek(version);
+    const ObjectRef object = store_.Peek(version);
     ASSERT_TRUE(object);
     for (const PageRun& run : object->runs()) ASSERT_FALSE(its_slabs.contains(arena_->SlabOf(run.first)));
   }

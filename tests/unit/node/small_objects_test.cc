@@ -17,7 +17,7 @@ class Loans : public testing::Test {
 
   void Put(uint64_t size, std::string_view attributes = "") {
     const Version version = NewVersion(key_, {0, ++puts_});
-    const Pin object = store_.Begin(key_, version, size);
+    const ObjectRef object = store_.Begin(key_, version, size);
     ASSERT_TRUE(object && store_.Grow(version, *object, size));
     const Manifest::Ptr manifest =
         Manifest::Make(size, std::vector<uint32_t>(object->parts().count()), attributes);

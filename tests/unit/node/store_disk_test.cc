@@ -115,7 +115,7 @@ TEST_F(StoreWithDisk, ADriveThatLosesWritesGivesOutNoEarlierObjectsBytes) {
 TEST_F(StoreWithDisk, AReadThatTheLogOvertakesFailsAndHoldsNothingUp) {
   Start(4 * kMiB, 16 * kMiB);
   PushOut(Put());
-  const storage::DiskPin copy = OnDisk(0);
+  const storage::DiskRef copy = OnDisk(0);
   DiskRead read(copy, {{0, kSize}});
   auto slow = std::move(drives_[0]->pending);
   drives_[0]->pending.clear();
@@ -218,7 +218,7 @@ TEST_F(StoreWithDisk, AnObjectThatIsReadAgainAndAgainReturnsToMemoryAndEvictsNot
     ASSERT_TRUE(store_->Open(VersionFor(0), Store::kRead).on_disk);
     RunDrives();
   }
-  const Pin object = store_->Peek(VersionFor(0));
+  const ObjectRef object = store_->Peek(VersionFor(0));
   ASSERT_TRUE(object && object->ManifestIntact());
   for (size_t part = 0; part < object->parts().count(); ++part) ASSERT_TRUE(object->Intact(part));
   EXPECT_EQ(object->manifest()->attributes(), "attributes");
@@ -238,7 +238,7 @@ TEST_F(StoreWithDisk, DamageInMemoryLeavesTheCopyOnADrive) {
   EXPECT_FALSE(store_->Peek(VersionFor(0)));
   EXPECT_TRUE(store_->TakeLosses().empty());
   for (int i = 0; i < 3; ++i, RunDrives()) ASSERT_TRUE(store_->Open(VersionFor(0), Store::kRead));
-  const Pin again = store_->Peek(VersionFor(0));
+  const ObjectRef again = store_->Peek(VersionFor(0));
   EXPECT_TRUE(again && again->Intact(0));
 }
 
@@ -657,7 +657,7 @@ TEST_F(StoreWithDisk, AReadOnlyDriveGoesOnServingWhatItHas) {
 TEST_F(StoreWithDisk, ABusyDriveStopsReadingAheadAndThenRefusesNewReadsBeforeThoseThatHaveBegun) {
   Start(8 * kMiB, 32 * kMiB);
   PushOut(Put(2 * kMiB));
-  const storage::DiskPin copy = OnDisk(0);
+  const storage::DiskRef copy = OnDisk(0);
   const std::vector<Extent> whole{{0, 2 * kMiB}};
   std::deque<DiskRead> requests;
   while (!copy->log.overloaded(/*read_has_begun=*/false)) requests.emplace_back(copy, whole);
@@ -920,7 +920,7 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
       if (tries < 10) continue;  // Until the node has noticed.
       const Version next = VersionFor(puts_);
       store_->room_maker().OfferForRepair(next, kSize);
-      Pin trial = store_->Begin(KeyFor(puts_), next, kSize, cause_);
+      ObjectRef trial = store_->Begin(KeyFor(puts_), next, kSize, cause_);
       const bool fits = trial && store_->Grow(next, *trial, kSize, cause_);
       if (trial) store_->Withdraw(next, std::exchange(trial, nullptr));
       if (fits && puts_ < 112) Put();
@@ -1064,7 +1064,7 @@ TEST_F(StoreWithDisk, ButOneThatTakesFourSecondsForEachReadIsNotGivenUp) {
 TEST_F(StoreWithDisk, ReadsThatWereAbandonedDoNotKeepADriveBusy) {
   Start(8 * kMiB, 32 * kMiB);
   PushOut(Put(2 * kMiB));
-  const storage::DiskPin copy = OnDisk(0);
+  const storage::DiskRef copy = OnDisk(0);
   for (int i = 0; i < 200; ++i) const DiskRead abandoned(copy, {{0, 2 * kMiB}});
   EXPECT_TRUE(copy->log.has_room_to_read_ahead());
   const std::vector<Extent> whole{{0, 2 * kMiB}};

@@ -28,7 +28,7 @@ class StoreTest : public testing::Test {
 
   bool Put(uint64_t number, uint64_t size, std::string_view attributes = "") {
     const Version version = VersionFor(number);
-    const Pin object = store_->Begin(KeyFor(number), version, size);
+    const ObjectRef object = store_->Begin(KeyFor(number), version, size);
     if (!object || !store_->Grow(version, *object, size)) return false;
     object->ForEachBuffer(0, size, [&](Buffer room) { std::memset(room.data(), number % 251, room.size()); });
     std::vector<uint32_t> checksums;
@@ -74,7 +74,7 @@ TEST_F(StoreTest, AnObjectIsTheSameEachTimeItIsOpened) {
   for (uint64_t i = 0; i < sizes.size(); ++i) ASSERT_TRUE(Put(i, sizes[i], std::string(i * i * 21, 'a')));
   for (uint64_t i = 0; i < 3 * sizes.size(); ++i) {
     const uint64_t number = i % sizes.size();
-    const Pin object = store_->Use(VersionFor(number));
+    const ObjectRef object = store_->Use(VersionFor(number));
     EXPECT_EQ(object->size(), sizes[number]);
     EXPECT_EQ(object->manifest()->attributes(), std::string(number * number * 21, 'a'));
     EXPECT_TRUE(IsIntact(*object, number));
@@ -88,7 +88,7 @@ TEST_F(StoreTest, ARepairFitsInTheRoomThatWasReported) {
   for (uint64_t number = 1; number < 40; ++number) {
     ASSERT_TRUE(Put(number, 100));
     const uint64_t room = store_->room_maker().room().free;
-    const Pin object = store_->Begin(KeyFor(0), VersionFor(0), room, Arrival::kRepair);
+    const ObjectRef object = store_->Begin(KeyFor(0), VersionFor(0), room, Arrival::kRepair);
     ASSERT_TRUE(object && store_->Grow(VersionFor(0), *object, room, Arrival::kRepair)) << room;
     store_->Drop(KeyFor(0), VersionFor(0));
   }
@@ -115,7 +115,7 @@ TEST_F(StoreTest, ReadersSeeWholeObjectsWhileOthersEvictAndDrop) {
     readers.emplace_back([&, random = std::mt19937(i)]() mutable {
       while (!done) {
         const uint64_t number = written - 1 - random() % std::min<uint64_t>(written, 600);
-        const Pin object = store_->Use(VersionFor(number));
+        const ObjectRef object = store_->Use(VersionFor(number));
         if (random() % 16 == 0) store_->Drop(KeyFor(number), VersionFor(number));
         if (object) {
           ASSERT_TRUE(IsIntact(*object, number));
@@ -133,7 +133,7 @@ TEST_F(StoreTest, ReadersSeeWholeObjectsWhileOthersEvictAndDrop) {
 TEST_F(StoreTest, AnotherPolicyDecidesWhatGoes) {
   Start(1 * kMiB, [](size_t) { return std::make_unique<storage::FifoPolicy>(); });
   ASSERT_TRUE(Put(0, 100 * kKiB) && Put(1, 100 * kKiB));
-  const Pin pinned = store_->Use(VersionFor(0));
+  const ObjectRef referenced = store_->Use(VersionFor(0));
   for (uint64_t i = 2; store_->stats().evictions == 0; ++i) {
     store_->Use(VersionFor(1));
     ASSERT_TRUE(Put(i, 100 * kKiB));

@@ -79,7 +79,7 @@ class StoreWithDisk : public testing::Test {
     const uint64_t number = puts_++;
     RW_CHECK(number < 10'000);  // What a test is waiting for will not happen.
     const Version version = VersionFor(number);
-    const Pin object = store_->Begin(KeyFor(number), version, size, cause_);
+    const ObjectRef object = store_->Begin(KeyFor(number), version, size, cause_);
     RW_CHECK(object && store_->Grow(version, *object, size, cause_));
     const Bytes data = DataFor(number, size);
     const std::byte* next = data.data();
@@ -136,7 +136,7 @@ class StoreWithDisk : public testing::Test {
   void PushOut(uint64_t number, uint64_t size = kSize) {
     while (store_->Peek(VersionFor(number))) Put(size);
   }
-  storage::DiskPin OnDisk(uint64_t number) { return store_->Open(VersionFor(number), Store::kNoUse).on_disk; }
+  storage::DiskRef OnDisk(uint64_t number) { return store_->Open(VersionFor(number), Store::kNoUse).on_disk; }
   bool Has(uint64_t number) { return store_->Find(VersionFor(number)).has_value(); }
 
   // Checks the answer as a reader would, and against what was put. False if the read failed.
@@ -155,7 +155,7 @@ class StoreWithDisk : public testing::Test {
   }
 
   bool ReadFromDisk(uint64_t number, std::vector<Extent> extents = {}) {
-    const storage::DiskPin copy = OnDisk(number);
+    const storage::DiskRef copy = OnDisk(number);
     if (!copy) return false;
     if (extents.empty()) extents = {{0, copy->manifest->size()}};
     DiskRead read(copy, extents);

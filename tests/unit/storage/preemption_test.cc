@@ -7,7 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 
-Hold Of(uint64_t mark, size_t pages) { return {{mark << 8, 0}, pages}; }
+PagesInUse Of(uint64_t mark, size_t pages) { return {{mark << 8, 0}, pages}; }
 
 TEST(Preemption, TakesHalfFromTheNamespaceThatHoldsMost) {
   EXPECT_THAT(ChooseToPreempt({Of(1, 5), Of(2, 20), Of(2, 20), Of(2, 20), Of(2, 20)}, Of(3, 1)),

@@ -46,9 +46,9 @@ class RecencyPolicyTest : public testing::Test {
   }
 
   bool Evict() {
-    const auto pinned = [&](const Replica& replica) { return pinned_.contains(replica.version.low); };
-    Replica* victim = order_.ChooseSpare({pinned, now_}).replica;
-    if (victim == nullptr) victim = order_.ChooseVictim({pinned, now_}).replica;
+    const auto referenced = [&](const Replica& replica) { return referenced_.contains(replica.version.low); };
+    Replica* victim = order_.ChooseSpare({referenced, now_}).replica;
+    if (victim == nullptr) victim = order_.ChooseVictim({referenced, now_}).replica;
     if (victim == nullptr) return false;
     order_.Remove(*victim);
     held_.erase(uint64_t{victim->version.low});
@@ -57,7 +57,7 @@ class RecencyPolicyTest : public testing::Test {
 
   std::map<uint64_t, Replica::Ptr> held_;
   RecencyPolicy order_{kCapacity};
-  std::set<uint64_t> pinned_;
+  std::set<uint64_t> referenced_;
   uint64_t written_ = 0;
   Time now_ = {};
 };
@@ -191,7 +191,7 @@ TEST_F(RecencyPolicyTest, WhatIsStillReadOutlivesWhatWasOnlyOnce) {
 TEST_F(RecencyPolicyTest, GivesUpEverythingButWhatIsPinned) {
   Write(kCapacity, /*spares=*/true);
   for (uint64_t read = 0; read < 5 * kCapacity; ++read) Read(read % kCapacity);
-  pinned_ = {0, kCapacity - 1};
+  referenced_ = {0, kCapacity - 1};
   while (Evict()) {
   }
   EXPECT_EQ(held_.size(), 2);
@@ -246,18 +246,18 @@ TEST_F(RecencyPolicyTest, ACopyKeepsItsObjectsAgeAndLead) {
 }
 
 TEST_F(RecencyPolicyTest, AChoiceWithinAGroupFindsItsOldestEvenIfThatCameLast) {
-  const auto unpinned = [](const Replica&) { return false; };
+  const auto unreferenced = [](const Replica&) { return false; };
   for (int i = 0; i < 30; ++i, now_ += 1s) Write(1, /*spares=*/true);
   for (const uint64_t age : {20, 25}) {
     Replica& added = Add({.high = 1 << 8, .low = 1000 + age}, Age{.unused_for = std::chrono::seconds(age)});
     order_.SetSpare(added, true);
-    EXPECT_EQ(order_.ChooseSpare({unpinned, now_, added.mark()}).replica, &added);
-    EXPECT_EQ(order_.ChooseVictim({unpinned, now_, added.mark()}).replica, &added);
+    EXPECT_EQ(order_.ChooseSpare({unreferenced, now_, added.mark()}).replica, &added);
+    EXPECT_EQ(order_.ChooseVictim({unreferenced, now_, added.mark()}).replica, &added);
   }
 }
 
 TEST_F(RecencyPolicyTest, ALongSearchWithinAGroupIsMadeInSteps) {
-  const auto unpinned = [](const Replica&) { return false; };
+  const auto unreferenced = [](const Replica&) { return false; };
   Replica& gone = Add({.high = 1 << 8, .low = UINT32_MAX});  // The search begins where this was.
   order_.SetSpare(gone, true);
   for (uint64_t i = 0; i < 10'000; ++i) order_.SetSpare(Add({.low = i}), true);
@@ -268,7 +268,8 @@ TEST_F(RecencyPolicyTest, ALongSearchWithinAGroupIsMadeInSteps) {
   for (const auto choose : {&RecencyPolicy::ChooseSpare, &RecencyPolicy::ChooseVictim}) {
     int calls = 0;
     EvictionPolicy::Choice choice;
-    while ((choice = (order_.*choose)({unpinned, now_, wanted.mark()})).unfinished) ASSERT_LT(++calls, 20);
+    while ((choice = (order_.*choose)({unreferenced, now_, wanted.mark()})).unfinished)
+      ASSERT_LT(++calls, 20);
     EXPECT_GT(calls, 5);
     EXPECT_EQ(choice.replica, &wanted);
   }

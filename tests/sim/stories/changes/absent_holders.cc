@@ -315,7 +315,7 @@ TEST_P(Story, APutWritesAgainAReplicaThatWasEvictedBeforeTheOtherWasPublished) {
   sim->Pause(slow);
   node::Store& store = NodeOtherThan(slow).node->store();
   {
-    const node::Pin flood = store.Begin("sim/flood", {1, 1}, store.capacity());
+    const node::ObjectRef flood = store.Begin("sim/flood", {1, 1}, store.capacity());
     store.Grow({1, 1}, *flood, flood->size(), node::Arrival::kPut);
     store.Withdraw({1, 1}, flood);
   }

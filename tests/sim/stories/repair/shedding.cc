@@ -54,7 +54,7 @@ void RestartMetasInTurn(Simulation& sim) {
 void Squeeze(Program& node) {
   node::Store& store = node.node->store();
   const Version version{1, 1};
-  const node::Pin object = store.Begin("squeeze/k", version, store.capacity());
+  const node::ObjectRef object = store.Begin("squeeze/k", version, store.capacity());
   ASSERT_TRUE(object);
   node::Store::Awaited awaited{.may_await_keepers = true};
   store.Grow(version, *object, object->size(), node::Arrival::kPut, &awaited);
@@ -257,7 +257,7 @@ TEST_P(Story, AKeeperDoesNotVouchForItsNextVictim) {
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
   node::Store& store = keeper->node->store();
   const Version version{1, 1};
-  const node::Pin ballast = store.Begin("default/ballast", version, store.room_maker().room().free);
+  const node::ObjectRef ballast = store.Begin("default/ballast", version, store.room_maker().room().free);
   ASSERT_TRUE(store.Grow(version, *ballast, ballast->size()));
   Squeeze(*spare);
   sim->RunFor(300ms);
