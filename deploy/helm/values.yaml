@@ -21,7 +21,8 @@ node:
   # What it lends to the pool. Its pod asks for 5% and 128 MiB more.
   memory: 16Gi
   cpu: 2
-  # Lets engines in the host's network map the node's memory. Only for engines that you trust.
+  # Lets engines in the host's network map the node's memory, so that a read takes 0.6 of the processor time.
+  # It is off because a mapping cannot be taken back. Turn it on only for engines that you trust. See journal/shared-memory.md.
   shareMemory: false
   # Keeps what memory evicts on the hosts' SSDs. The pod then asks for 9% and 320 MiB more, and 140 MiB for each.
   disk:

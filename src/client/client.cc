@@ -166,6 +166,9 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(PoolAddress address, c
     delete impl;
   };
   try {
+    // Lets a client without a token use another user's pool on loopback; there is no figure. It is off
+    // because any user of the host could pose as a server. Turn it on for an --insecure pool of a user whom
+    // you trust. See journal/bugs/open-to-other-users.md.
     const Result<bool> insecure = SwitchFromEnvironment("RANGEWELL_INSECURE", false);
     if (!insecure.ok()) return insecure.status();
     auto keys = access::KeyWatcher::Start(KeySourcesOf(options, *insecure));

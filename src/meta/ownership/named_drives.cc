@@ -17,9 +17,9 @@ bool IsDrained(const NodeInfo& node) {
 
 bool SaidGoodbye(const NodeInfo& node) { return !node.up() && node.farewell == NodeInfo::kGoodbye; }
 
-NodeList::Drive PlaceholderFor(const NodeInfo& node, Incarnation run) {
+NodeList::Drive PlaceholderFor(const NodeInfo& node) {
   const uint64_t address = StableHash(node.address());
-  return {address, address, run};
+  return {address, address, node.incarnation()};
 }
 
 bool IsPlaceholder(const NodeList::Drive& drive) { return drive.id == drive.address; }
@@ -122,7 +122,7 @@ void NamedDrives::AddPlaceholders() {
   const auto add = [&](uint64_t list) {
     for (const NodeList::Member& member : log.Nodes(list)) {
       const NodeInfo& node = services_.roster[member.node];
-      const Drive placeholder = PlaceholderFor(node, node.incarnation());
+      const Drive placeholder = PlaceholderFor(node);
       if (std::ranges::count(named, placeholder.address, &Drive::address) == 0) named.push_back(placeholder);
     }
   };

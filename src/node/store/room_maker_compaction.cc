@@ -28,23 +28,21 @@ bool Store::RoomMaker::AllocateOrCompact(const Arrival& arrival, std::string_vie
       return false;
     }
     if (Compact(name_space)) continue;
-    std::optional<InTheWay> reads = FindReadsInTheWay(name_space);
-    if (!reads) {
-      if (relays_.Shed()) continue;
-      if (!await_keepers && GiveUpOne(arrival, Lacking::kPages, awaited, awaited.may_await_keepers)) continue;
-      awaited.keepers = await_keepers;
-      // It can take a slab's worth of free pages to empty one. Spare by spare, that would be as many trips.
-      const size_t wanted = page_count + arena_->pages_blocked_by_one();
-      if (await_keepers)
-        store_.spares().OfferOldSparesUntil(
-            arrival, [&] { return arena_->free_pages() + store_.spares().leaving_pages() >= wanted; });
-      return false;
-    }
-    if (++attempts >= kAttemptsToCompact && !relays_.Shed()) {
+    if (std::optional<InTheWay> reads = FindReadsInTheWay(name_space)) {
+      if (++attempts < kAttemptsToCompact || relays_.Shed()) continue;
       if (in_the_way != nullptr && arrival.cause != Arrival::kRepair) *in_the_way = std::move(*reads);
       return false;
     }
+    if (relays_.Shed()) continue;
+    if (await_keepers) break;
+    if (!GiveUpOne(arrival, Lacking::kPages, awaited, awaited.may_await_keepers)) return false;
   }
+  awaited.keepers = true;
+  // It can take a slab's worth of free pages to empty one. Spare by spare, that would be as many trips.
+  const size_t wanted = page_count + arena_->pages_blocked_by_one();
+  store_.spares().OfferOldSparesUntil(
+      arrival, [&] { return arena_->free_pages() + store_.spares().leaving_pages() >= wanted; });
+  return false;
 }
 
 bool Store::RoomMaker::RoomIsComing() const {
