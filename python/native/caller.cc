@@ -39,7 +39,7 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace,
     if (ranges > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
     nb::object into = object[2];
     if (nb::isinstance<Decoded>(into)) {
-      const Decoded decoded = nb::cast<Decoded>(into);
+      const auto decoded = nb::cast<Decoded>(into);
       into = decoded.buffers;
       codings.resize(reads.size() - 1);
       codings.push_back(decoded.coding);
@@ -221,8 +221,8 @@ class Caller {
   }
 
   std::unique_ptr<Call> Pin(nb::handle keys, nb::handle seconds, nb::handle timeout) {
-    return AboutKeys(keys, timeout, [span = ToPinTime(seconds)](Client& client, auto names, auto... rest) {
-      client.PinAsync(std::move(names), span, std::move(rest)...);
+    return AboutKeys(keys, timeout, [span = ToPinTime(seconds)](Client& client, auto names, auto&&... rest) {
+      client.PinAsync(std::move(names), span, std::forward<decltype(rest)>(rest)...);
     });
   }
 

@@ -67,15 +67,16 @@ void Connection::Touch(nb::handle keys) {
 
 std::string Connection::StatusJson(nb::handle timeout) {
   const Duration limit = ToTimeout(timeout);
-  const auto status = Await<Result<PoolStatus>>([&](auto done) { Open()->DescribeAsync(limit, done); });
+  const auto status =
+      Await<Result<PoolStatus>>([&](const auto& done) { Open()->DescribeAsync(limit, done); });
   if (!status.ok()) Raise(status.status());
   return JsonText(*status);
 }
 
 nb::object Connection::Quota(const std::string& name_space, nb::handle timeout) {
   const Duration limit = ToTimeout(timeout);
-  const auto quota =
-      Await<Result<std::optional<uint64_t>>>([&](auto done) { Open()->QuotaAsync(name_space, limit, done); });
+  const auto quota = Await<Result<std::optional<uint64_t>>>(
+      [&](const auto& done) { Open()->QuotaAsync(name_space, limit, done); });
   if (!quota.ok()) Raise(quota.status());
   return *quota ? nb::cast(**quota) : nb::none();
 }

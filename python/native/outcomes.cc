@@ -41,7 +41,7 @@ nb::object ToPython(const std::vector<Result<bool>>& results) {
   for (const Result<bool>& result : results) {
     const Status& status = result.status();
     if (!result.ok() &&
-        !(failure && status.code() == failure->code() && status.message() == failure->message())) {
+        (failure == nullptr || status.code() != failure->code() || status.message() != failure->message())) {
       failure = &status;
       exception = ToException(status);
     }

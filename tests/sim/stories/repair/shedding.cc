@@ -215,18 +215,18 @@ TEST_P(Story, AYesCountsOnlyIfTheAskerHasBeenASpareEverSince) {
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
   Squeeze(*spare);
   node::Store& asker = spare->node->store();
-  const std::vector<node::Spare> asked = asker.TakeOffers(keeper->address);
+  const std::vector<node::Spare> asked = asker.spares().TakeOffers(keeper->address);
   ASSERT_TRUE(keeper->node->store().spares().WillKeep(asked.at(0)));
-  asker.Keep(Latest("k").version);
+  asker.spares().Keep(Latest("k").version);
   MakeSpare(*keeper, Latest("k"), *spare);
   Squeeze(*keeper);
   Until([&] { return Holders("k").size() == 1; });
   MakeSpare(*spare, Latest("k"), *keeper);
   Squeeze(*spare);
-  asker.Shed(keeper->address, {asked[0].version}, kNever);
+  asker.spares().Shed(keeper->address, {asked[0].version}, kNever);
   sim->RunFor(1s);
   EXPECT_TRUE(spare->Holds(Latest("k").version));
-  asker.Keep(Latest("k").version);
+  asker.spares().Keep(Latest("k").version);
 }
 
 TEST_P(Story, AYesThatComesLateShedsNothing) {
