@@ -123,6 +123,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [audit-membership.md](audit-membership.md) | An audit of the one view, on real processes |
 | [breaking-the-cheaper-calls.md](breaking-the-cheaper-calls.md) | Trying to break suggested nodes, rests, threads, pins, prefixes and resizes |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
+| [rebuilding-the-worst-rooms.md](rebuilding-the-worst-rooms.md) | The store in parts with their own state, one HTTP client for etcd, and one meaning for *pin* |
 | [ci.md](ci.md) | Stages side by side, with cores of their own for tests that have deadlines |
 | [steady-tests.md](steady-tests.md) | Why tests failed on a starved machine, and what replaced them |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |
