@@ -1097,7 +1097,8 @@ BUGS = [
     Bug(
         "expiry: a node follows any server's clock",
         "src/node/control/owner_links.cc",
-        "if (!shards_.ShardsOf(server).empty()) store_.expirer().SetClocks(shards_.ShardsOf(server), reading);",
+        "if (!shards_.ShardsOf(server).empty()) "
+        "store_.expirer().SetClocks(shards_.ShardsOf(server), reading);",
         "store_.expirer().SetClocks(shards_.ShardsOf(server), reading);\n"
         "    for (const Link& other : links_.all())\n"
         "      store_.expirer().SetClocks(shards_.ShardsOf(other.number), reading);",
