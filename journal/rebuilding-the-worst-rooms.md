@@ -11,7 +11,7 @@ Any of its eleven files could change any of its members. The review also found t
 | Parts that name the store's members as `store_.index_`, as `Store::Disk` does | Written first. Lines wrapped, the diff hid the moves, and nothing said what a part depends on |
 | **Parts that list, as references, what they use of the store** | Kept. Most bodies moved unchanged, and each header shows its part's reach |
 
-There are seven new classes: `RoomMaker`, `SpareOffers`, `QuotaAccount`, `Pinning`, `Expirer`, `UseReports` and `Resizer`. `store.h` only declares them, so it fell from 514 lines to 324, and a change to a part's header rebuilds only its users.
+There are seven new classes: `RoomMaker`, `SpareOffers`, `QuotaAccount`, `Pinning`, `Expirer`, `UseReports` and `Resizer`. `store.h` only declares them, so it fell from 514 lines to 325, and a change to a part's header rebuilds only its users.
 
 The separation goes one way. Neither the store nor another part can touch a part's state. But the parts are nested classes, so they can touch the store's, and `RoomMaker` uses most of it.
 Leases and relays stayed in the store, though the review would move them to `Node`: shedding and making room ask both while they hold the lock.

@@ -128,6 +128,7 @@ class Store {
   const SpareOffers& spares() const { return *spares_; }
   QuotaAccount& quotas() { return *quotas_; }
   Pinning& pinning() { return *pinning_; }
+  const Pinning& pinning() const { return *pinning_; }
   Expirer& expirer() { return *expirer_; }
   UseReports& uses() { return *uses_; }
   Resizer& resizer() { return *resizer_; }

@@ -1,6 +1,7 @@
 #include "node/control/inventory.h"
 
 #include "base/limits.h"
+#include "node/store/pinning.h"
 #include "node/store/spare_offers.h"
 #include "wire/fields.h"
 
@@ -33,7 +34,7 @@ void Describe(const Store& store, const Replica& replica, Time now, wire::Invent
   wire::SetOrigin(item.mutable_origin(), replica.origin());
   item.set_unused_ms(
       static_cast<uint32_t>(std::clamp<int64_t>((now - replica.last_used) / 1ms, 0, UINT32_MAX)));
-  item.set_pinned_ms(wire::ToPinMillis(std::max(store.PinnedUntil(replica), now) - now));
+  item.set_pinned_ms(wire::ToPinMillis(std::max(store.pinning().PinnedUntil(replica), now) - now));
 }
 
 void Describe(const Relay::Options& relay, wire::Inventory::Item& item) {

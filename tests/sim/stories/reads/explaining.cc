@@ -1,5 +1,6 @@
 // A miss says why, or else that the pool does not know.
 #include "meta/index/fates.h"
+#include "node/store/resizer.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -69,13 +70,13 @@ TEST_P(Explaining, ANodeThatEvictedDuringTheCommitAndThenLeftDidNotLoseIt) {
   const Version version = Latest("k").version;
   sim->Pause(late);
   sim->Kill(Client(0));
-  ASSERT_TRUE(leaver.node->store().GiveUp(version));
+  ASSERT_TRUE(leaver.node->store().resizer().GiveUp(version));
   sim->RunFor(100ms);
   sim->StopToRestart(leaver);
   sim->RunFor(100ms);
   sim->Resume(late);
   Until([&] { return late.Holds(version); });
-  ASSERT_TRUE(late.node->store().GiveUp(version));
+  ASSERT_TRUE(late.node->store().resizer().GiveUp(version));
   sim->RunFor(2s);
 
   const Call& read = Read("k", 1);
