@@ -52,7 +52,7 @@ Seeds from 10,000,000 have rests, three to five servers, and a drill in which a 
 It already had a server's orderly leaving, as the story `ServerLeaves`.
 
 The simulator's seeds from 70,000,000 on make pools of a few nodes rest. Of 2,000 before the bugs were fixed, none failed. Of 3,500 afterwards, on three builds, two failed a check, and neither by a loss or a wrong byte.
-One was a needless repair after several lost ledgers, which was not traced. In the other, 70002251 at `2992f7b6`, a miss gave the wrong reason, 0.4 s into the run.
+One was a needless repair after several lost ledgers, which was not traced. In the other, 70002251 at `2992f7b6`, a miss gave the wrong reason, 0.4 s into the run. That [had been fixed](bugs/evicted-and-called-lost.md#an-earlier-seed) on another branch.
 
 ## Figures
 

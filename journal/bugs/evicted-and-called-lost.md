@@ -12,3 +12,8 @@ So the set went on naming that node, while the review forgot its evicted copy. A
 | Strike a member off the set on its reported eviction, attached or not | The reason would be `evicted`, but the set also decides repairs, where small changes have brought most of our needless ones |
 
 **The test.** `ANodeThatEvictedDuringTheCommitAndThenLeftDidNotLoseIt` failed on all 4 seeds before. Seed 2011360 passes with the fix.
+
+## An earlier seed
+
+In 70002251 at `2992f7b6`, both holders evicted during the commit, and then one's stream was reset. That code blamed any member that was not up.
+`7a25b235` had ended that: with only the later `fates.cc` of `97b29f29`, the same read says `unknown`, and the seed passes.
