@@ -78,6 +78,7 @@ The four new rows narrow what the guarantees cover on paper. Each was a known is
 | --- | --- |
 | A remove whose only witness never served | [Traced](bugs/two-runs-of-the-model.md). `recover` now asks the operator about that node, so it falls under the existing assumption on what an operator confirms. The model's other run leaves a new bug: a remove just after `--keep-unproved` |
 | A pin that a holder missed | [Fixed](pins.md#mending-a-holder). An ended pin that returns stays a bug. That a pin is kept only in memory is now a limit, like the objects' own lack of durability |
+| `chat`'s puts that time out | A limit. They were traced to the wait of up to 11 s for a crashed holder's lease, which is chosen and is in `failures.md`. That benchmark's puts have 5 s |
 
 ## The rest of the manual
 
