@@ -32,6 +32,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [one-admission.md](one-admission.md) | Admission counts every unserved read, and keeps apart the reads that need a lookup |
 | [budgets.md](budgets.md) | Hedges are earned by successes, and redials, canvasses and address checks are paced |
 | [slow-lookups.md](slow-lookups.md) | `starved` collapsed because late lookups were sent again, and admission took their queue for distance |
+| [chats-timed-out-puts.md](chats-timed-out-puts.md) | The puts that `chat` times out are waiting for the killed node's lease |
 | [timing-one-view.md](timing-one-view.md) | Real faults cost about what they did, `heal` and `rack` fail no survivor's read, and `starved` still collapses |
 | [deadlines.md](deadlines.md) | A call that ends without its I/O thread: tried, and not yet kept |
 | [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |

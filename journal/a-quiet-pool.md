@@ -82,7 +82,7 @@ No read failed, and the byte hit rate was 1 in all six. What is left is work: lo
 **The target of 0.1 is just missed,** and etcd's gain is within the noise. A node has 5.8 heartbeats a second where it had 16, so the idle messages are about 11.5N, and not 4N. Rests and one-way reports were not timed apart. `wide` has few reports, so it shows the rests alone.
 
 **`chat`'s hit rate did not fall.** Its default pool of 16 hosts does not rest, but it no longer gets uses in answer to a report of frequent reads. In [one quiet run](../bench/results/large-614e61ac.txt) of `614e61ac` on the agents' trace, `hit_vs_lru` was 1.86, where `cf6c2b8b` had 1.81.
-**But 416 of its 159,099 puts failed, where one had,** nearly all by timing out, and `p99_over_aim` was 4.46 against 3.96. Those are single runs on different machines, with many changes between them, and the cause was not traced. A pool that rests has not run `chat`.
+**But 416 of its 159,099 puts failed, where one had,** nearly all by timing out, and `p99_over_aim` was 4.46 against 3.96. Those are single runs on different machines, with many changes between them, and the cause was [traced later](chats-timed-out-puts.md). A pool that rests has not run `chat`.
 
 ## etcd
 

@@ -15,7 +15,7 @@ All runs here are on 8 Intel cores of a busy machine. **A quarter of the scenari
 | **`--hosts 400 --metas 8 --rate 16000 --node-bytes 12MB --seconds 30 --warm-up 3`** | 52%, 55%, 54% | **22%, 21%, 21%** | 22,287, 22,901, 23,693 |
 
 So it takes many clients for each meta server's share of a processor. A server is one thread, and a fair scheduler gives it no more than any of the 800 others. The last row is the trial below.
-It has more hosts for each core than the whole scenario, but the same signs: it is overloaded beforehand, and a seventh of the reads in the shortage time out.
+It has more hosts for each core than the whole scenario, but the same signs: it is overloaded beforehand, and 5% of all its reads time out, where 6% did.
 
 ## Where the work went
 
@@ -54,3 +54,52 @@ The machine's noise moves the hits before the shortage from 41% to 85%, so compa
 
 The story `ButFewAreHedgedWhileAllServersAreThatSlow` sent 400 lookups for 200 reads without the first, and sends at most 210.
 Without the second, `OneReadAtATimeJoinsTheQueuesOfOverloadedMetaServers` had ten reads waiting.
+
+The first row has the worst runs before the shortage, and the machine may have been busier during them, which would flatter the change. The timeouts and the lookups say more than the hits do.
+As a share of the hits before, those in the shortage were 37 to 42% as it was, 50 to 55% with the hedges, and 64 to 67% with both. The shortage leaves 68% of the cores.
+
+**The target of 55% is still missed in this trial,** which serves under 70% with all its cores.
+
+## What it costs elsewhere
+
+`97b29f29` against `d5758b97`, in turns on the same cores.
+
+| | Before | After |
+| --- | --- | --- |
+| `tight --seconds 10 --warm-up 1 --rate 16000`, seeds 1 and 2: answered; late | 95%, 80%; 0, 2 | 92%, 80%; 0, 0 |
+| `overload --puts --capacity 9000 --seconds 24`: `goodput_ratio` at 1, 2 and 4 times. That capacity is about half the true one | 1.00, 1.66, 1.93 | 1.00, 1.67, 1.98 |
+| `kestrel --scale 0.25 --seconds 16 --warm-up 3`: p99, ms; failures | 18.4; 0 | 18.7; 0 |
+| `failover --seconds 95`: failed reads; affected p99, ms; longest put outage, s | 7; 31.1; 2.8 | 4; 32.1; 4.5 |
+| `chat --no-faults --node-bytes 24MB` on the agents' trace, which overloads 8 cores: failed puts | 776, 660 | 479, 306 |
+
+These are too few runs to show a difference of a few per cent. Puts make no lookups, and `failover`'s outage has been 2.6 to 4.3 s in earlier runs.
+
+**If a server falls silent during an overload,** a client with no hedge to spare turns to the standby after 500 ms, and not 150. That happens once for each silence.
+A client whose own link or process holds two lookups up for 150 ms takes that for an overload too.
+
+## Wrong guesses
+
+- **That relays were the waste.** Clients still asked for 200 to 280 a second in the shortage, since their own threads did not lag. With nearly none, the hits were 48 to 53% of those before, which is no better than with the hedges alone.
+- **That readers polled for objects that were being put.** That was under 25 lookups a second.
+- **That servers lost their shards.** In the logs of ten runs, none moved after the pool's first five seconds.
+- **That the allowance could simply go.** `ADistantPoolIsUsedFullyAgainAfterAStall` shows what it is for. Without it, and with one read always admitted, timeouts fell to 1,870, but a distant pool would be refused for ever after one stall.
+- **That the usual wait could set the hedge's delay, with no limit.** Not built: one slow server of two would then get no timely hedge.
+
+## What stands in the way
+
+A profile of the shortage, with no free hedges (`ha`) and the old admission, in per cent of the five cores:
+
+| | All | Outside the kernel | Sending | Receiving | Sleeping and waking | Connecting |
+| --- | --- | --- | --- | --- | --- | --- |
+| Clients | 37.8 | 20.6 | 6.0 | 2.1 | 4.2 | 2.5 |
+| Nodes | 36.0 | 22.6 | 6.4 | 1.1 | 2.8 | 1.0 |
+| Meta servers | 17.4 | 11.3 | 4.3 | 0.8 | 0.2 | 0.1 |
+| etcd | 5.7 | | | | | |
+
+The cores are never idle, and no function outside the kernel has over 1.5% in any role. What is left is the cost of a call.
+
+- **Refused puts become misses.** About half are stored, and the scenario goes on to read the rest. So 13 to 16% of the reads in the shortage are fair misses, and more afterwards. This trial's hot set turns over in 10 s, and the whole scenario's in 26.
+- **`recovery_s` means nothing in a pool that is overloaded beforehand.** It waits for a p99 of 50 ms, which such a pool did not have before the shortage either. It was 0.5 to 1 s or over 9 s here, with and without the change.
+- **Late calls remain:** 5 and 1 with the change, and 3, 7 and 69 without. With the change, none was due after the warm-up. Those that were looked at came in the load's first second.
+- **A busy client still hedges much.** One hedge covers all the lookups that meet the same silence. With 100 lookups a second at two servers that stood still together, a client sent 1.75 for each read, where it had sent 1.96.
+- **A server answers lookups whose reads have ended,** since a lookup names no deadline.
