@@ -33,7 +33,6 @@ The four new rows narrow what the guarantees cover on paper. Each was a known is
 | --- | --- | --- | --- |
 | A new object is evicted first if all others are being read | c | Promise 15 demands it | `ANewObjectStillGoesFirstIfAllOthersAreBeingRead` |
 | Pinned objects are neither repaired nor drained in a pool full of last copies | | Promise 11: a copy never evicts. The rest of that entry stays a bug | |
-| Tenants share the room for clears of prefixes | | A bounded table, with a refusal that `managing.md` describes | [clearing-a-prefix.md](clearing-a-prefix.md) |
 | What is held or stays out does not count against a quota | b | A quota counts the memory of nodes that serve, as `tenants.md` says. Counting the rest would evict served objects for it | `ButItsNamespaceStillExceedsAQuotaByWhatIsHeld` |
 | With no node up there is no *miss* | d | Promise 6 says so. A miss would be wrong in a cut | `test_an_object_becomes_a_miss_when_every_node_is_silent` |
 | A put is *unavailable* early if a node and the owner die in its commit, or its `ttl` has no date | | Promise 3. A retry could undo a remove | `APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo`, `APutWhoseDateNobodyKnowsIsNotAcknowledged` |
@@ -61,7 +60,7 @@ The four new rows narrow what the guarantees cover on paper. Each was a known is
 | A hung drive's room; a slow drive's start; a drive that returns as the ledger fails; the drain beside another's absent disk; a drive added at an upgrade | The review has some as (c), but nobody chose them |
 | A namespace over its quota in a pool with disks | The review has (c), but it contradicts `tenants.md` |
 | A starved pool; the largest benchmarks; TLS clients that start together; idle connections | They serve less than they could. The benchmarks' figures are now only on the pages of figures |
-| A hostile local client; a taken socket's name; views in lent slabs | Harm to others |
+| Tenants share the room for clears of prefixes; a hostile local client; a taken socket's name; views in lent slabs | Harm to others |
 | Not `serving` after a change of the map; an old client's status | A wrong status |
 | `chat`'s puts; the audit's three sightings; the rolling restart that failed once; a slow drive's *busy* reads; `chaos --disks`; the simulator's failing seeds | No cause or no fix is confirmed. They are now one table |
 
@@ -76,9 +75,19 @@ The four new rows narrow what the guarantees cover on paper. Each was a known is
 
 | Entry | Became |
 | --- | --- |
-| A remove whose only witness never served | [Traced](bugs/two-runs-of-the-model.md). `recover` now asks the operator about that node, so it falls under the existing assumption on what an operator confirms. The model's other run leaves a new bug: a remove just after `--keep-unproved` |
-| A pin that a holder missed | [Fixed](pins.md#mending-a-holder). An ended pin that returns stays a bug. That a pin is kept only in memory is now a limit, like the objects' own lack of durability |
+| A remove whose only witness never served | [Traced](bugs/two-runs-of-the-model.md), and still a bug. The model's other run leaves a new one: a remove just after `--keep-unproved` |
+| A pin that a holder missed | [Fixed](pins.md#mending-a-holder). An ended pin that returns, and a pin whose holders crash around a takeover, stay bugs |
 | `chat`'s puts that time out | A limit. They were traced to the wait of up to 11 s for a crashed holder's lease, which is chosen and is in `failures.md`. That benchmark's puts have 5 s |
+
+## The review
+
+Another model checked the sorting. It confirmed the four new assumptions, the limits above, both deletions, and that promises 1 to 23 are word for word. It found three bugs that had been wrongly renamed, and all three are bugs again:
+
+| Entry | Had become | Why that was wrong |
+| --- | --- | --- |
+| A remove whose only witness never served | Part of the assumption on what an operator confirms | It is impossible only if the meta servers have restarted too |
+| Tenants share the room for clears of prefixes | A limit | One tenant harms another, and a share for each would end it |
+| A pin whose holders crash | A limit, stated too narrowly | It breaks promise 20, and two designs remove it |
 
 ## The rest of the manual
 
