@@ -30,6 +30,18 @@ Longer runs of seeds found two more, each once in about 2,000:
 
 A reviewer found that moves barred the leaver's own domain, which was only a lazy way to bar the leaver. With all nodes on one host, a resize dropped 34 objects beside a node that had room.
 
+An independent tester, a model, later found two ways to lose last copies beside nodes that had room. Each has a story in `Resizing` that failed first.
+
+| The loss | Cause | The rule now |
+| --- | --- | --- |
+| A view held a resize up, and 79 to 97 objects that were put meanwhile were evicted in 10 s, from a pool that was 11% full | The pass that evicts was the last, and went on for as long as the resize waited | A resize evicts only a replica that it has named for moving. At any other it begins its passes again |
+| The other nodes were paused for 6 s, and 294 last copies went | "No room" counted only the nodes that answered | A silent node's last report of room counts for a minute, which is what a restart is allowed |
+
+The tester's script then still lost 38, to puts: the node stopped refusing them 5 s after its last step, and the moves now waited for longer. The caller therefore steps once a second while it waits.
+
+Refusing puts throughout would have ended the first too, but a view can hold a resize up for an hour. Beginning again after each idle step leaves the puts that land between the last move and the next eviction.
+The price of the second is that a resize in a full pool waits up to a minute for a node with room that has just died.
+
 ## Giving memory back
 
 Slabs could already be short, and be emptied into each other for another namespace. So a resize sets the length of an empty slab, to 0 if need be, and needs no new state. The size is exact to a block.

@@ -131,16 +131,33 @@ void ResizeOperation::Move(const wire::ResizeStep& step) {
   const auto end = [this, go_on] {
     failure_.ok() ? go_on() : End({Code::kUnavailable, fmt::format("{}. {}", failure_.message(), SoFar())});
   };
+  KeepItShrinking();
   moves_.emplace(context_, std::move(call), std::move(keys),
                  ObjectCalls::Hooks{[this] { return !call_->revoked(); }, count, end});
 }
 
+// A node that is shrinking takes no put for which it would evict, but only for some seconds after each step.
+// These steps list nothing, since they begin past the last shard.
+void ResizeOperation::KeepItShrinking() {
+  timer_->Set(loop().Now() + kHeartbeatInterval, [this] {
+    if (call_->revoked()) return;
+    wire::Message question;
+    *question.mutable_resize() = request_;
+    question.mutable_resize()->set_from_shard(std::numeric_limits<uint32_t>::max());
+    step_.emplace(context_.io_threads.front()->connections(), node_, std::move(question), kCallTimeout,
+                  [](const wire::Response*) {});
+    KeepItShrinking();
+  });
+}
+
 // Puts may fill the room that moves have made, so those go on for as long as anything can be moved.
+// The node ends the pass that evicts when it meets a replica that has come since.
 void ResizeOperation::NextPass() {
   request_.clear_from_shard();
   request_.clear_from_version();
-  const bool again = pass_ == Pass::kMoveOthers &&
-                     std::exchange(moved_before_, report_.moved.replicas) != report_.moved.replicas;
+  const bool again = pass_ == Pass::kEvict ||
+                     (pass_ == Pass::kMoveOthers &&
+                      std::exchange(moved_before_, report_.moved.replicas) != report_.moved.replicas);
   pass_ = again ? Pass::kMoveLastCopies : static_cast<Pass>(static_cast<int>(pass_) + 1);
 }
 

@@ -25,6 +25,7 @@ class ResizeOperation final : public Operation {
   void Step(Duration delay);
   void Stepped(const wire::Response* response);
   void Move(const wire::ResizeStep& step);
+  void KeepItShrinking();
   void NextPass();
   void NoteObstacle(const std::string& obstacle);
   std::string SoFar() const;

@@ -58,6 +58,7 @@ wire::Message Moves::CopyAway(Entry& entry, const std::vector<NodeInfo*>& stayin
   };
   if (std::ranges::any_of(entry.copies, being_made)) return Later("it is being copied");
   if (!HasRoomFor(catalog_, entry, staying)) {
+    if (MayRegainRoomFor(catalog_, entry, staying)) return Later("the only nodes with room do not answer");
     const bool all_known =
         catalog_.tenure().attachments().AllAre(Attachment::kSynced) && !services_.roster.young();
     return all_known ? wire::ResponseMessage(wire::BUSY) : Later("nodes have yet to report");

@@ -18,13 +18,17 @@ enum class Fit {
 };
 
 // `promised` bytes are on their way already.
-Fit FitOn(const NodeInfo& node, uint64_t size, uint64_t promised) {
-  if (!node.answering()) return Fit::kNone;  // A put tries the address, and a copy does not.
+Fit ReportedFitOn(const NodeInfo& node, uint64_t size, uint64_t promised) {
   const uint64_t needed = std::max<uint64_t>(size, 1) + promised;
   const wire::Room& room = node.heartbeat.room();
   if (needed + node.heartbeat.memory() / 10 <= room.free()) return Fit::kAmple;
   if (needed <= room.free()) return Fit::kTight;
   return needed <= room.with_spares() ? Fit::kSheds : Fit::kNone;
+}
+
+// A put tries an address that has not answered, and a copy does not.
+Fit FitOn(const NodeInfo& node, uint64_t size, uint64_t promised) {
+  return node.answering() ? ReportedFitOn(node, size, promised) : Fit::kNone;
 }
 
 Fit NextFitOn(const NodeInfo& node, uint64_t size, Time now) {
@@ -37,13 +41,17 @@ bool Holds(const NodeInfo& node, const Entry& entry) {
   return copy != nullptr && copy->state == Copy::kHeld;
 }
 
-bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
-           const std::vector<NodeInfo*>& beside) {
+bool WouldAddADomain(const NodeInfo& node, const Entry& entry, const std::vector<NodeInfo*>& beside) {
   const auto same_domain = [&](const NodeInfo* other) {
     return other->heartbeat.domain() == node.heartbeat.domain();
   };
+  return std::ranges::none_of(beside, same_domain) && !Holds(node, entry);
+}
+
+bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
+           const std::vector<NodeInfo*>& beside) {
   return FitOn(node, entry.size, 0) != Fit::kNone && CanTake(node, entry.size) && catalog.attached(node.id) &&
-         std::ranges::none_of(beside, same_domain) && !Holds(node, entry);
+         WouldAddADomain(node, entry, beside);
 }
 
 }  // namespace
@@ -51,6 +59,17 @@ bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
 bool HasRoomFor(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {
   return std::ranges::any_of(catalog.services().roster.nodes(),
                              [&](const NodeInfo& node) { return Suits(catalog, node, entry, beside); });
+}
+
+bool MayRegainRoomFor(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {
+  const Time now = catalog.services().loop.Now();
+  return std::ranges::any_of(catalog.services().roster.nodes(), [&](const NodeInfo& node) {
+    const bool expected = node.up() || (node.farewell == NodeInfo::kNone && !node.forgotten &&
+                                        now < node.down_since + NodeInfo::kRestartAllowance);
+    return expected && node.stays() && !node.displaced && node.reach != NodeInfo::kUnreachable &&
+           node.heartbeat.largest_object() >= entry.size &&
+           ReportedFitOn(node, entry.size, 0) != Fit::kNone && WouldAddADomain(node, entry, beside);
+  });
 }
 
 bool OnlyDoubtedNodesSuit(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {

@@ -15,6 +15,7 @@ void List(Store& store, const wire::Resize& resize, uint64_t bytes, wire::Resize
   uint32_t shard = resize.from_shard();
   Version next = wire::VersionOf(resize.from_version());
   std::optional<Version> left_out;
+  std::vector<Version> versions;
   const auto name = [&](const Replica& replica) {
     const bool last_copy = replica.replica_set.size() <= 1;
     if (left_out || !replica.published() || replica.memory == nullptr ||
@@ -24,6 +25,7 @@ void List(Store& store, const wire::Resize& resize, uint64_t bytes, wire::Resize
     wire::ResizeStep::Replica& named = *step.add_to_move();
     named.set_key(std::string(replica.key()));
     named.set_size(replica.size);
+    versions.push_back(replica.version);
     bytes -= std::min(bytes, std::max<uint64_t>(replica.size, 1));
   };
   for (size_t budget = kBatchesPerStep * kReplicasPerBatch;
@@ -35,6 +37,7 @@ void List(Store& store, const wire::Resize& resize, uint64_t bytes, wire::Resize
     next = left_out.value_or(rest.value_or(Version()));
     if (!left_out && !rest) ++shard;
   }
+  store.resizer().NoteNamedToMove(versions);
   step.set_next_shard(shard);
   if (shard < store.shard_count()) wire::SetVersion(step.mutable_next_version(), next);
 }
@@ -47,14 +50,16 @@ wire::Message AnswerResize(Store& store, Incarnation incarnation, const wire::Re
                                  "another run of a node is at that address now: ask again");
   if (resize.bytes() < wire::kMinResize)
     return wire::ResponseMessage(wire::INVALID, "no node can be that small");
-  ResizeReport evicted;
+  Store::Resizer::Evicted evicted;
   const bool evicts = resize.listing() == wire::Resize::NONE;
   const Result<uint64_t> to_leave = store.resizer().StepTowards(resize.bytes(), evicts ? &evicted : nullptr);
   if (!to_leave.ok()) {
     return wire::ResponseMessage(to_leave.status().code() == Code::kBusy ? wire::BUSY : wire::INVALID,
                                  to_leave.status().message());
   }
-  wire::Message answer = wire::ResponseMessage(*to_leave > 0 && !evicts ? wire::OK : wire::QUEUED);
+  const bool lists = *to_leave > 0 && !evicts;
+  // An answer that names nothing ends a pass. After the one that evicts, the caller begins again.
+  wire::Message answer = wire::ResponseMessage(lists || evicted.met_unnamed ? wire::OK : wire::QUEUED);
   wire::ResizeStep& step = *answer.mutable_response()->mutable_resize_step();
   step.set_memory(store.capacity());
   step.set_done(store.resizer().HasMemory(resize.bytes()));
@@ -62,7 +67,7 @@ wire::Message AnswerResize(Store& store, Incarnation incarnation, const wire::Re
   step.set_left_on_disk_bytes(evicted.left_on_disk.bytes);
   step.set_evicted(evicted.evicted.replicas);
   step.set_evicted_bytes(evicted.evicted.bytes);
-  if (answer.response().answer() == wire::OK) List(store, resize, *to_leave, step);
+  if (lists) List(store, resize, *to_leave, step);
   return answer;
 }
 

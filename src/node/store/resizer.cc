@@ -22,7 +22,7 @@ void Store::Resizer::FollowArena() {
   policy_->NoteCapacity(arena_->page_count());
 }
 
-Result<uint64_t> Store::Resizer::StepTowards(uint64_t memory, ResizeReport* evicted) {
+Result<uint64_t> Store::Resizer::StepTowards(uint64_t memory, Evicted* evicted) {
   io::Descriptor given_back;  // Closing it takes a while, so it waits until puts can go on.
   const auto making_room = store_.room_maker().TakeTurn();
   const size_t now = arena_->page_count(), wanted = arena_->InWholeBlocks(memory >> arena_->page_shift());
@@ -67,8 +67,15 @@ Result<uint64_t> Store::Resizer::StepTowards(uint64_t memory, ResizeReport* evic
   return (free < needed ? needed - free : 1) * arena_->page_size();
 }
 
+void Store::Resizer::NoteNamedToMove(std::span<const Version> versions) {
+  std::lock_guard lock(mutex_);
+  for (const Version& version : versions) {
+    if (Replica* replica = store_.FindPublished(version)) replica->named_to_move = true;
+  }
+}
+
 // What a drive has, or has free room for, goes first.
-void Store::Resizer::EvictToShrink(size_t pages, ResizeReport& report) {
+void Store::Resizer::EvictToShrink(size_t pages, Evicted& report) {
   const Arrival cause{{}, Arrival::kRepair};
   if (disk_) disk_->SaveAhead(cause, pages, storage::DiskTier::Saving::kForCopy);
   for (size_t left = kReplicasPerLock; left > 0 && pages > 0; --left) {
@@ -82,6 +89,8 @@ void Store::Resizer::EvictToShrink(size_t pages, ResizeReport& report) {
     }
     if (next == nullptr) next = store_.room_maker().ChooseVictim({}, cause).replica;
     if (next == nullptr) break;
+    report.met_unnamed = !next->named_to_move;
+    if (report.met_unnamed) break;
     ResizeReport::Amount& amount = disk_ && disk_->tier().Open(*next) ? report.left_on_disk : report.evicted;
     ++amount.replicas;
     amount.bytes += next->size;

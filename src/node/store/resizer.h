@@ -12,9 +12,13 @@ class Store::Resizer {
  public:
   explicit Resizer(Store& store) : store_(store) {}
 
+  struct Evicted : ResizeReport {
+    bool met_unnamed = false;  // It stopped at a replica that nobody has tried to move.
+  };
   // One step towards having that much memory. Gives how many bytes of replicas must leave before the next can
   // get further. With `evicted`, it takes some out itself, and counts them there.
-  Result<uint64_t> StepTowards(uint64_t memory, ResizeReport* evicted = nullptr);
+  Result<uint64_t> StepTowards(uint64_t memory, Evicted* evicted = nullptr);
+  void NoteNamedToMove(std::span<const Version> versions);
   bool HasMemory(uint64_t memory) const {
     return arena_->page_count() == arena_->InWholeBlocks(memory >> arena_->page_shift());
   }
@@ -25,7 +29,7 @@ class Store::Resizer {
 
  private:
   void FollowArena();
-  void EvictToShrink(size_t pages, ResizeReport& report);
+  void EvictToShrink(size_t pages, Evicted& report);
 
   // The store, and what this uses of it.
   Store& store_;

@@ -155,6 +155,7 @@ class Replica {
   bool outgoing : 1 = false;  // For the DiskTier.
   Charge charge : 2 = Charge::kFull;
   bool client_pinned : 1 = false;  // For ClientPins.
+  bool named_to_move : 1 = false;  // By a resize, which evicts no other.
 
   bool exempt() const { return charge == Charge::kWaived; }  // From its namespace's quota.
 

@@ -106,6 +106,55 @@ TEST_P(Resizing, WithNowhereToGoEvictsTheOldestButNoPinnedObject) {
   EXPECT_EQ(Read("2").status.miss_reason(), MissReason::kEvicted);
 }
 
+TEST_P(Resizing, WhileAViewHoldsItUpMovesWhatIsPutMeanwhile) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  EXPECT_TRUE(sim->Await(sim->Put(0, "viewed", 1000)).yes);
+  auto view = node().node->store().Peek(Latest("viewed").version);
+  sim->AddNode(kMemory / 8);  // So small that many puts go to the other.
+  sim->AwaitServing();
+  const auto report = Resize(kSize / 2, [&] {
+    sim->RunFor(10s);
+    for (int i = 0; i < 40; ++i) {
+      EXPECT_TRUE(sim->Await(sim->Put(0, std::to_string(i), 1000)).yes);
+      sim->RunFor(200ms);
+    }
+    view = nullptr;
+  });
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_GT(report->moved.replicas, 1);
+  EXPECT_EQ(report->evicted.replicas, 0);
+}
+
+TEST_P(Resizing, WaitsForAPausedNodeThatHasRoom) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 30, 1);
+  Program& other = sim->AddNode(kMemory);
+  sim->AwaitServing();
+  sim->RunFor(2s);
+  sim->Pause(other);
+  const auto report = Resize(kMiB, [&] {
+    sim->RunFor(10s);
+    for (int i = 0; i < 10; ++i) sim->Await(sim->Put(0, "late " + std::to_string(i), kSize, 1s));
+    sim->Resume(other);
+  });
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_EQ(report->evicted.replicas, 0);
+  EXPECT_EQ(WithHolders(1), 30);
+}
+
+TEST_P(Resizing, ButNotForOneThatHasBeenAwayForAMinute) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 30, 1);
+  Program& other = sim->AddNode(kMemory);
+  sim->AwaitServing();
+  sim->RunFor(2s);
+  sim->Pause(other);
+  sim->RunFor(50s);
+  const auto report = Resize(kMiB);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_GT(report->evicted.replicas, 0);
+}
+
 TEST_P(Resizing, UsesTheFreeRoomOfItsDrive) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory / 2, .drives = 1});
   Fill("", 15, 1);
