@@ -102,6 +102,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [a-quiet-pool.md](a-quiet-pool.md) | Streams that rest, what etcd does at rest, and the membership's bugs |
 | [review-of-the-membership.md](review-of-the-membership.md) | A model's review of one view and of changed tests: what it found, and what it did not read |
 | [review-of-the-cheaper-calls.md](review-of-the-cheaper-calls.md) | A model's review of cheaper puts and takeovers, pins, prefixes, resizes and the bf16 code, and of changed tests |
+| [review-of-the-last-changes.md](review-of-the-last-changes.md) | A model's review of the last fixes, of which bugs were renamed limits, and of changed tests |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
