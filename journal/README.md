@@ -105,6 +105,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [review-of-the-last-changes.md](review-of-the-last-changes.md) | A model's review of the last fixes, of which bugs were renamed limits, and of changed tests |
 | [metadata-model.md](metadata-model.md) | Putting the code's departures from the plan into its model, and four holes that it found |
 | [takeovers-at-size.md](takeovers-at-size.md) | No call waits for an inventory, or for the copy of a shard |
+| [slow-heirs.md](slow-heirs.md) | Why a takeover among millions of objects failed reads: a pacer that gave up, and a map for each slow commit |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
 | [two-more-false-alarms.md](two-more-false-alarms.md) | A put that timed out before its owner heard from the ledger, and a very short drain |
 | [needless-repairs.md](needless-repairs.md) | A repair that evicts needs a real loss, and a last copy may be a spare for 3 s |

@@ -80,7 +80,7 @@ The returning server got its shards in ten steps over 0.7 s, and one put took ov
 
 ## What is left
 
-- A takeover among [twelve million objects](compact-entries.md#twelve-million-objects) fails reads for 28 s or more. `heal`, `rack` and `wide` [fail next to none of the survivors'](where-the-time-goes.md#the-full-rate-and-the-other-large-scenarios).
+- A takeover among [twelve million objects](compact-entries.md#twelve-million-objects) failed reads for 28 s or more, for [three reasons](slow-heirs.md). `heal`, `rack` and `wide` [fail next to none of the survivors'](where-the-time-goes.md#the-full-rate-and-the-other-large-scenarios).
 - The longest turn of a server in a takeover was not measured again.
 - Puts that take 320 to 620 ms in a handover were not traced. In the simulator, whose ledger is quick, the slowest took 34 ms. We suspect two things: each old owner releases its shards by its own swap of the one map, and a put's pauses double, up to 300 ms.
 - Each old owner tells every node when it gives a shard up, which is 9,000 messages when a server returns.

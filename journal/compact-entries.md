@@ -66,6 +66,7 @@ These are [one run each](../bench/results/large-614e61ac.txt) of `614e61ac`, on 
 
 **The objects fit, but the takeover does not end in time.** Until the kill at 10 s, each second's p99 was 8 to 10 ms and no survivor's read failed. From 12 s to the run's end at 40, 560 to 8,200 failed in every second, four fifths of them as *busy*.
 The server returned at 23 s, so this is a takeover and a return together. The nodes took 12.5 cores and the eight servers 6.5. We suspect the inventories, but took no profile, and no earlier build has run at this size. No read was wrong, late or a miss.
+The causes were [found later](slow-heirs.md).
 
 ## Not run
 
