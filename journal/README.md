@@ -155,7 +155,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [chains-and-fresh-objects.md](chains-and-fresh-objects.md) | Lookups ahead of a chain, and a read that waits for a put |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
 | [separate-machines.md](separate-machines.md) | Three attempts, on 12 to 192 machines |
-| [a-dozen-machines.md](a-dozen-machines.md), [six-hundred-machines.md](six-hundred-machines.md) | A rehearsal, and 487 hosts on which the p99 did not hold |
+| [a-dozen-machines.md](a-dozen-machines.md), [six-hundred-machines.md](six-hundred-machines.md) | A rehearsal, and two attempts on 487 hosts, on which the p99 did not hold |
 
 | Using and running it | |
 | --- | --- |

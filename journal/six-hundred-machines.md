@@ -1,5 +1,7 @@
 # Six hundred machines
 
+[The latest runs](#the-test-again-with-four-cores-for-each-meta-server) are at the end.
+
 ## The question
 
 Written before any machine was borrowed.
@@ -252,3 +254,196 @@ This plan was fixed beforehand too:
 - Each cluster makes one run without faults and one with them. The faults, their planned times, the seed, the limits and each host's load are as before. A run is repeated only if its load never began, and is then reported too.
 - The answer is yes if the checker passes, and every second's p99 is within 50 ms on the hosts that were never cut off. Steal and a bare echo's p99 go beside each figure, and excuse nothing.
 - Each machine inflicts its part of a fault by its own clock, since faults that were sent as commands came up to 9 s late. The checker gets the times that the machines noted.
+
+### The second answer
+
+**No. The p99 was over 50 ms in all four runs, with and without faults, and the checker failed all four on late calls.** No byte was wrong, and no miss broke the guarantees, in 9 million reads.
+600 hosts were again refused, since no cluster of over 500 machines was offered. `heal` and `fleet --rate 25000` had passed three times each on one machine, at `97b29f29`.
+
+| | 192 hosts | 192, with faults | 487 hosts | 487, with faults |
+| --- | --- | --- | --- | --- |
+| Build | `97b29f29` | `97b29f29` | `5df2003c` | `5df2003c` |
+| **Steal, %:** the median host, the worst | 3.6, 54 | 3.9, 49 | 6.7, 61 | 7.5, 66 |
+| The same of the servers' machines | 7.1, 7.4 | 3.1, 14 | 8.1, 25 | 11, 44 |
+| **A bare echo:** p50, p99 (ms) | 5.0, 36 | 5.4, 38 | 6.3, 51 | 6.6, 53 |
+| Reads | 1,280,473 | 1,273,596 | 3,247,802 | 3,241,225 |
+| Their p50 (ms) | 11 | 13 | 15 | 17 |
+| **Their p99 on hosts never cut off (ms)** | **61** | **79** | **250** | **250** |
+| Seconds in which that was over 50 ms, of 80 | 52 | 69 | 80 | 80 |
+| The p99 on those with under 2% steal, and how many they were | 46, 55 | 56, 39 | 66, 46 | 76, 31 |
+| Failed reads on hosts never cut off | 0.21% | 0.41% | 1.3% | 1.5% |
+| On all hosts | 0.21% | 2.7% | 1.3% | 4.0% |
+| Failed puts | 31 | 1,738 | 1,442 | 6,093 |
+| **The checker** | **Failed:** 3 late | **Failed:** 11 late | **Failed:** 136 late | **Failed:** 107 late |
+
+A failed read counts as 250 ms, so the p99 is 250 wherever 1% fail. The reports are `bench/results/HOSTS-hosts-plain-COMMIT.json` and `HOSTS-hosts-faults-COMMIT.json`, with the addresses changed and only three of the warnings of a stalled machine.
+
+**These figures are worse than the earlier ones, and so were the machines.** On 192 hosts an older build had about 35 ms without faults. On 487, `cf6c2b8b` had 61 ms and 0.26%, with 2% steal and an echo's p99 of 26 ms. Now an echo alone is over the target there.
+We did not run an old build on these machines, so **nothing here shows that the new build is no slower.**
+
+### How it was run
+
+The hosts were as before: AMD EPYC, one core, 100 Mbit/s, an MTU of 9,000, and tunnels on the same core. Speeds vary between runs, and processors by up to twice between machines. The 192 had three servers and the 487 had 13, each with four cores.
+The two clusters were held for 13 and 16 minutes with their start, which was 189 core-hours. Each run was made once, by `bench/machines/one_of_many.py`. Clocks were set before each, and were within 9 ms at its end.
+
+By the victims' notes, every fault came within 60 ms of its planned time. Their means differ from the earlier runs':
+
+- Each machine's own firewall dropped the packets. The cut hosts could still reach each other, and the tunnels went on carrying what was dropped.
+- A loss of power was SIGKILL behind that firewall. The doomed host stayed silent. The server's connections were forgotten and it was then reachable, so its peers got resets, as before.
+- The doomed host and the cut ones have other numbers than in the runs above: those of `faults_on_one.sh`.
+
+**The first rehearsal, on network namespaces, stored nothing, and the checker passed it.** A node's failure domain is now its kernel by default, so the namespaces were one domain and every put failed, which breaks no promise. `faults_on_one.sh` started its nodes in the same way.
+`start.sh` now gives each address a domain, and the script fails if the pool was not filled. The run on 80 hosts above is older, and did store its objects.
+
+### What the faults cost
+
+These are the failures among reads of acknowledged objects, on hosts that were never cut off. The first two rows are from [above](#the-fault-test).
+
+| | Before the cut | During it | The 5 s after the heal | From the power loss to the end |
+| --- | --- | --- | --- | --- |
+| 487 hosts, run 4 | 0.23% | 0.9% | 10% | 1.5% |
+| Run 7 | 0.25% | 0.5% | 12% | 2.1% |
+| 487 hosts now | 2.1% | 1.6% | **1.0%** | 1.1% |
+| The same seconds without faults | 1.5% | 1.0% | 0.9% | 1.5% |
+| 192 hosts now | 0.29% | 0.65% | 0.17% | 0.33% |
+| The same seconds without faults | 0.36% | 0.17% | 0.21% | 0.09% |
+
+**The two failures that were left open did not show again.** The heal adds no failures that stand out from the rest, and on hosts with little steal the p99 is back 4 s after the power loss. The build, the servers' cores and the means of the cut all changed, so we cannot credit one.
+
+Even quiet machines would probably miss 50 ms in some seconds, for two reasons of Rangewell's own:
+
+1. **A read whose first holder is silent is slow.** We matched the reads on 192 hosts with the replica logs, on hosts with under 5% steal. In the cut's first 4 s, a quarter of them had one holder cut off, and 15% of those took over 50 ms, against 1.1% of reads before the cut.
+   Their p99 was 99 ms, and one of 7,591 failed. Until 45 s the share over 50 ms stayed near 6%. We take it that each client must find each silent node for itself. Reads with every holder cut off were 0.8% of all in those 4 s, and most timed out, which alone nearly takes the p99 to the deadline.
+2. **Until a dead server's shards are taken over, nobody may say *miss*.** The workload goes on asking for keys whose puts failed in the cut. On 192 hosts a third of the shards were away for 2.3 s, and those reads, which failed as *unavailable*, took the p99 to 250 ms for three seconds.
+   Reads of acknowledged objects had 52, 74, 112 and 130 ms in the seconds from the power loss.
+
+### What the machines cost
+
+**Most failures are refusals as *busy* on hosts that other tenants starve.** Without faults, 97% of the failed reads on 487 hosts were *busy*, and 95% were on the 165 hosts with 10% steal or more.
+
+| A host's steal, on 487 without faults | Hosts | p99 (ms) | Failed reads | The same in run 3 |
+| --- | --- | --- | --- | --- |
+| Under 2% | 46 | 66 | 0.008% | 0.002% |
+| 2 to 4% | 135 | 70 | 0.05% | 0.02% |
+| 5 to 9% | 141 | 79 | 0.19% | 0.09% |
+| 10 to 19% | 114 | 250 | 1.2% | 0.27% |
+| 20% or more | 51 | 250 | 8.6% | 4.4% |
+
+So at the same steal a host refuses two to four times as many reads as it did. Its peers were slower too, which may be all of it, but the client's admission has also changed. That is open.
+
+The meta servers were no longer short: their machines were at most 49% busy, and a server used at most 41% of a core. The median host was 45 to 50% busy, of which its node and its client each had under 4%.
+Measured from outside, the median of the 500 machines used 79% of its processor, and the five busiest were hosts, at 95 to 98%.
+
+**The late calls.** On 192 hosts all 14 were on three hosts, with 20 to 33% steal, and those after the warm-up came before the cut. On 487, 223 came after the warm-up. All were reads, 218 were on hosts with 10% steal or more, and the worst was 768 ms late.
+We did not match each with a stall. It is an explanation, and the runs remain failures.
+
+**On the 192, every second second was slow.** For 0.3 s after each even second of Unix time, the reads' p99 rose from 50 to 95 ms, the generators' lag from 5 to 23, and an echo's p99 from 25 to 55.
+We first suspected our own watchers, which report every 2 s. But the two runs began an odd number of seconds apart, and the beat kept to Unix time, by which we found no timer of Rangewell's to run. Echoes on the idle cluster did not show it, and the 487 did not have it. Its cause is not known.
+
+### Each second
+
+The p99 in ms, on hosts that were never cut off. *Little steal* is those of them with under 5%. Each echo's figure is for about two seconds.
+
+192 hosts, without faults:
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+reads          91  53  92  65 117  58  80  61  93  51  89  51  74  51  86  52 105  53  75  42
+little steal   72  43  64  48  78  41  62  44  77  40  59  39  60  40  62  39  59  37  60  37
+echo           38      44      50      45      36      35      36      42      43      40
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+reads          83  44  67  48  68  45  72  56  92  45  66  44  73  42  76  47  74  51  70  43
+little steal   65  41  57  41  61  37  65  44  72  37  56  37  60  37  60  37  57  42  59  37
+echo           35      37      33      40      37      35      38      33      33      32
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+reads          75  46  71  41  66  41  72  47  86  46  67  44  52  43  68  40  59  45  71  46
+little steal   63  37  60  35  53  37  63  40  58  36  53  35  50  38  52  37  49  37  56  38
+echo           36      34      38      36      30      30      33      36      32      43
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+reads          58  38  64  42  64  42  59  42  74  40  73  38  59  42  58  39  54  41  66  59
+little steal   50  35  57  38  58  37  54  38  61  36  57  36  54  36  53  36  49  37  58  50
+echo           31      31      33      36      32      34      27      28      30      38
+```
+
+192 hosts, with faults at 20, 30 to 50, and 70 s:
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+reads          50  92  55 102  59 114  56  98  56  80  55  72  51  65  53  84  61  92  53  68
+acknowledged   50  92  56 102  59 116  56  98  56  81  53  71  49  65  52  84  60  91  53  68
+little steal   43  64  40  71  46  63  41  59  43  55  44  54  41  51  38  51  44  60  40  55
+echo           31      39      41      42      44      33      32      36      39      38
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+reads         159 250 110 163  82 140  94 250 104 250 100 250  90  97  68  96  50  69  51  66
+acknowledged  163 250 111 166  82 140  96 250 106 250 101 250  92  99  69  99  51  69  53  67
+little steal   80 112  80  78  57  75  65 106  66 101  65 101  66  81  59  76  46  55  40  52
+echo           41      35      37      42      50      46      48      42      37      30
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+reads          50  78  57  56  44  61  46  59  49  62  45  96  47  61  47  61  43  72  48  61
+acknowledged   51  78  58  56  45  61  46  59  50  62  46  92  47  62  47  62  43  73  49  61
+little steal   43  60  45  47  36  45  37  50  36  52  34  57  36  55  35  50  34  51  36  47
+echo           34      30      28      31      40      35      29      33      32      33
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+reads         250 250 250 132  54  89  58  99  53  72  51  95  52  86  45  61  53  68  47  78
+acknowledged   52  74 112 130  54  90  58 100  54  72  52  95  53  85  45  61  53  67  46  77
+little steal  250 250 192  75  42  57  40  54  42  54  37  53  37  54  40  50  38  49  35  54
+echo           36      36      46      42      34      33      36      30      29      49
+```
+
+487 hosts, without faults:
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+reads         250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+little steal   99  91 102  91  83  86  92  96  86  74  68  81  78  80  65  75  74  75  89  72
+echo           50      64      52      57      50      53      53      53      50      54
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+reads         250 250 220 250 250 250 250 180 101 128 250 250 176 250 250 250 250 250 106 250
+little steal   60  60  63  70  76  70  67  62  54  57  66  61  57  60  59  57  60  63  56  60
+echo           46      48      52      43      48      47      48      50      49      44
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+reads         138 164 250 103 116 124 250 250 178 250 186 136 250 133 105 120 194 250 250 250
+little steal   57  57  57  54  55  56  52  54  61  61  57  56  54  57  54  60  60  56  65  63
+echo           42      46      44      45      43      46      45      45      46      48
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+reads         250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+little steal   58  61  57  63  68  64  67  69  71  82  78  75  76  78  76  68  69  76  80  78
+echo           48      47      64      51      54      57      65      58      56      66
+```
+
+487 hosts, with faults:
+
+```
+second         10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+reads         250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+acknowledged  250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+little steal   87  85  84  88  93  98  78  79  77  73  70  72  74  72  74  68  71  73  72 105
+echo           80      77      82      78      60      59      63      57      57      59
+
+second         30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+reads         250 250 250 250 250 250 250 250 250 250 250 250 250 191 250 186 100 126  99 132
+acknowledged  250 250 250 250 250 250 250 250 250 250 250 250 250 195 250 166 100 125  98 132
+little steal  210 132 130 100  85  84  98  92  87  88 129  92  76  68  68  71  69  65  63  67
+echo           52      52      47      61      52      50      44      48      46      46
+
+second         50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+reads         194 143 142 250 250 152 125 147 250 164 250 210 106 250 250 250 250 250 250 250
+acknowledged  194 142 140 250 250 150 119 143 250 165 250 200 106 250 250 250 250 250 250 250
+little steal   80  79  68  63  67  67  65  66  73  70  73  69  60  65  66  69  68  68  65  73
+echo           51      46      46      45      48      48      51      51      48      53
+
+second         70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+reads         250 250 250 250 250 250 250 250 103 250 250 250 250 155 110 124 131 250 250 250
+acknowledged  250 250 250 250 250 250 250 246 104 250 250 250 250 155 111 123 131 250 250 250
+little steal  104 133  96  78  71  69  75  70  63  80  78 115  75  81  74  77  86  85 122  86
+echo           54      55      50      46      48      57      48      44      46      49
+```

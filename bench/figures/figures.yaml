@@ -241,23 +241,28 @@ tables:
 
   hosts:
     targets:
-      - name: 70 reads/s a host
-        results: 487-hosts-rate-70-cf6c2b8b.json
+      - name: 192 hosts
+        results: 192-hosts-plain-97b29f29.json
         figures: &hosts
           - *p99_of_50
           - &few_failures [Share of reads that failed, failure_rate, < 0.001]
           - *none_late
-      - {name: 83 reads/s, results: 487-hosts-plain-cf6c2b8b.json, figures: *hosts}
-      - {name: "83, nodes started together", results: 487-hosts-together-cf6c2b8b.json, figures: *hosts}
-      - name: 103 (50,000 in all), nodes started together
-        results: 487-hosts-rate-103-cf6c2b8b.json
-        figures: *hosts
+          - &echo [A bare echo's p99 (ms), machines.echo.p99_ms, ""]
+          - &steal [The median host's steal (%), machines.hosts.steal_percent.median, ""]
+      - {name: 487 hosts, results: 487-hosts-plain-5df2003c.json, figures: *hosts}
+      - {name: "487 hosts, an earlier build on quieter machines", results: 487-hosts-plain-cf6c2b8b.json, figures: [*p99_of_50, *few_failures, *none_late, *steal]}
   faults:
-    title: Run
-    columns: {Reads: reads, Share that failed: failure_rate, Wrong: wrong, Late: late}
-    rows:
-      - {name: First, results: 487-hosts-faults-cf6c2b8b.json}
-      - {name: "Second, with a fix", results: 487-hosts-faults-fixed-cf6c2b8b.json}
+    targets:
+      - name: 192 hosts
+        results: 192-hosts-faults-97b29f29.json
+        figures: &faults
+          - [p99 on hosts never cut off (ms), never_cut.all.p99_ms, ≤ 50]
+          - [Share of their reads that failed, never_cut.all.failures / never_cut.all.reads, < 0.001]
+          - [Wrong reads, wrong, = 0]
+          - *none_late
+          - *echo
+          - *steal
+      - {name: 487 hosts, results: 487-hosts-faults-5df2003c.json, figures: *faults}
   fleet:
     targets:
       - name: "`fleet`"
@@ -294,15 +299,17 @@ plots:
     - {table: storm, column: CPU (s/GB)}
     - {table: single, column: p50 (ms)}
   docs/scaling.png:
-    - title: No faults
-      x: &seconds [Seconds after the warm-up, second]
+    - title: 192 hosts, with faults
+      x: &seconds [Seconds from the start, second]
       y: &p99 [p99 (ms), p99_ms]
       curves:
-        - {name: 70 reads/s a host, results: 487-hosts-rate-70-cf6c2b8b.json, points: by_second}
-        - {name: "83", results: 487-hosts-plain-cf6c2b8b.json, points: by_second}
-    - title: Faults, on the hosts that were never cut off
+        - {name: Never cut, results: 192-hosts-faults-97b29f29.json, points: never_cut.all.by_second}
+        - {name: Steal < 5%, results: 192-hosts-faults-97b29f29.json, points: machines.under_5_percent_steal_by_second}
+        - {name: Echo, results: 192-hosts-faults-97b29f29.json, points: machines.echo_by_second}
+    - title: 487 hosts, with faults
       x: *seconds
       y: *p99
       curves:
-        - {name: First run, results: 487-hosts-faults-cf6c2b8b.json, points: never_cut.all.by_second}
-        - {name: Second, results: 487-hosts-faults-fixed-cf6c2b8b.json, points: never_cut.all.by_second}
+        - {name: Never cut, results: 487-hosts-faults-5df2003c.json, points: never_cut.all.by_second}
+        - {name: Steal < 5%, results: 487-hosts-faults-5df2003c.json, points: machines.under_5_percent_steal_by_second}
+        - {name: Echo, results: 487-hosts-faults-5df2003c.json, points: machines.echo_by_second}
