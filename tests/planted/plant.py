@@ -44,7 +44,10 @@ def write_if_changed(path: Path, contents: bytes) -> None:
 @functools.cache
 def sources() -> dict[Path, bytes]:
     """Read once, so that editing the tree meanwhile changes nothing."""
-    folders = [ROOT / name for name in ("cmake", "examples", "include", "src", "tests/sim", "tests/unit")]
+    folders = [
+        ROOT / name
+        for name in ("cmake", "examples", "include", "src", "tests/fuzz", "tests/sim", "tests/unit")
+    ]
     paths = [path for folder in folders for path in folder.rglob("*") if path.is_file()]
     paths += [ROOT / "CMakeLists.txt", ROOT / "tests/CMakeLists.txt"]
     return {path.relative_to(ROOT): path.read_bytes() for path in paths}
