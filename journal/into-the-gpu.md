@@ -108,4 +108,4 @@ An H200 was free once, with the code of about `0b3701a9`. The driver's calls and
 
 At `63604b1b` a machine was asked for twice more, 38 minutes apart, with the tests and the benchmark packed. None could be started, so there are still no timings.
 
-At `97b29f29` a machine was asked for six times in 75 minutes, with the tests and the benchmark packed. The first was taken back for other work before it returned anything. The second request came too soon, and was refused at once. For the other four, none could be started.
+At `97b29f29` a machine was asked for seven times in 85 minutes, with the tests and the benchmark packed. The first was taken back for other work before it returned anything. The second request came too soon, and was refused at once. For the other five, none could be started.
