@@ -15,6 +15,7 @@ import yaml
 ROOT = Path(__file__).resolve().parents[2]
 COMPARISONS = {"<": operator.lt, "≤": operator.le, "≥": operator.ge, "=": operator.eq}
 ENOUGH_RUNS = 3
+SHORTENED = re.compile(r"--seconds|--rounds")
 
 Fields = dict[str, Any]
 
@@ -69,14 +70,17 @@ def shown(value: float | None, target: str = "") -> str:
     return f"{float(f'{value:.{digits}g}'):,.10f}".rstrip("0").rstrip(".")
 
 
-def verdict(values: list[float | None], target: str) -> str:
+def verdict(values: list[float | None], target: str, command: str) -> str:
     if not values:
         return "**not measured**"
     if any(value is not None and not meets(value, target) for value in values):
         return "**missed**"
     if None in values:
         return "**not shown**"
-    return "met" if len(values) >= ENOUGH_RUNS else f"met in {len(values)} run{'s' * (len(values) > 1)}"
+    length = "short " if SHORTENED.search(command) else ""
+    if len(values) >= ENOUGH_RUNS and not length:
+        return "met"
+    return f"met in {len(values)} {length}run{'s' * (len(values) > 1)}"
 
 
 def target_rows(root: Path, entries: list[Fields]) -> Iterator[list[str]]:
@@ -87,7 +91,8 @@ def target_rows(root: Path, entries: list[Fields]) -> Iterator[list[str]]:
         for label, formula, target in entry["figures"]:
             values = [figure(run, formula) for run in runs]
             each = "; ".join(shown(value, target) for value in values)
-            yield [*heading, label, target.removeprefix("= "), each, target and verdict(values, target)]
+            outcome = target and verdict(values, target, entry["name"])
+            yield [*heading, label, target.removeprefix("= "), each, outcome]
             heading = ["", ""]
 
 

@@ -50,6 +50,12 @@ def test_a_target_is_met_only_if_every_run_meets_it(
     assert last_row(tmp_path, {"targets": [entry]}, runs)[-2:] == [each, verdict]
 
 
+def test_shortened_runs_do_not_claim_the_target(tmp_path: Path) -> None:
+    figures = [["p99", "p99_ms", "≤ 17"]]
+    entry = {"name": "slice --seconds 5", "results": "slice-tls-abc1234.jsonl", "figures": figures}
+    assert last_row(tmp_path, {"targets": [entry]}, [{"p99_ms": 9}] * 3)[-1] == "met in 3 short runs"
+
+
 def test_a_ratio_is_taken_within_each_run(tmp_path: Path) -> None:
     figures = [["p99", "p99_ms / against.floor.p99_ms", "≤ 0.5"]]
     entry = {"name": "slice", "results": "slice-tls-abc1234.jsonl", "figures": figures}
