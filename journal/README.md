@@ -137,7 +137,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [outcome.md](outcome.md) | A verdict on each known bug, seed and lead of `217af9ec` |
 | [outcome-of-0.2.0.md](outcome-of-0.2.0.md) | Each target of 0.2.0 beside its figure, the open bugs, and what to redesign next |
 | [fixing-the-known-bugs.md](fixing-the-known-bugs.md) | Which bugs of `217af9ec` are fixed, what testers found since, and what has not been tried |
-| [final-figures.md](final-figures.md) | Every run behind the figures of 0.2.0, with those that failed |
+| [figures-of-5df2003c.md](figures-of-5df2003c.md) | Every run behind the manual's figures, with those that failed |
+| [final-figures.md](final-figures.md), [figures-before-5df2003c.md](figures-before-5df2003c.md) | The runs before those, and the tables that the manual made of them |
 | [costs-since-217af9ec.md](costs-since-217af9ec.md) | What the bug fixes since `217af9ec` cost, with both builds in turns |
 | [earlier-performance.md](earlier-performance.md), [earlier-scaling.md](earlier-scaling.md) | The figures that the manual gave before those runs |
 | [round-figures-06aa7d1.md](round-figures-06aa7d1.md) | `kestrel` and `many` in turns with `8291244`, `upgrade`, and a large run that did not finish |

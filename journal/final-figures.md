@@ -1,6 +1,6 @@
 # The final figures of 0.2.0
 
-[docs/performance.md](../docs/performance.md) and [docs/scaling.md](../docs/scaling.md) give each target beside its figure. This entry has every run on one machine, and [another](six-hundred-machines.md) has those on 487.
+[Later runs](figures-of-5df2003c.md) have replaced most of these in the manual, whose [tables of the time](figures-before-5df2003c.md) give each target beside its figure. This entry has every run on one machine, and [another](six-hundred-machines.md) has those on 487.
 
 ## Method
 

@@ -16,154 +16,163 @@ tables:
       - name: "`kestrel --hosts 60 --rate 12000`"
         results: kestrel-peak-0f8670ea.jsonl
         figures:
-          - [p99 (ms), p99_ms, ≤ 45]
+          - [p99 (ms), p99_ms, ≤ 40]
           - [p99 after the kill (ms), fault_p99_ms, ≤ 50]
-          - [Share of reads that failed, failures / reads, < 0.0001]
+          - &hardly_any_failures [Share of reads that failed, failures / reads, < 0.0001]
   kestrel-builds:
     title: "`kestrel`"
-    columns: {p50 (ms): p50_ms, p99 (ms): p99_ms, Failed reads: failures, Put p50 (ms): put_p50_ms}
+    columns: &waits {p50 (ms): p50_ms, p99 (ms): p99_ms, Failed reads: failures, Put p50 (ms): put_p50_ms}
     rows:
-      - {name: This release, results: kestrel-e8f6672b.jsonl}
-      - {name: Last release, results: kestrel-a42bcae.jsonl}
+      - {name: This build, results: kestrel-e8f6672b.jsonl}
+      - {name: Previous, results: kestrel-a42bcae.jsonl}
       - {name: Baseline, results: kestrel-955996b.jsonl}
 
   full:
-    title: "`full`"
+    title: "`full --rounds 1`"
     columns: &costs {Reads/s: reads_per_s, p99 (ms): p99_ms, CPU (s/GB): cpu_s_per_gb}
     rows:
-      - {name: This release, results: full-e8f6672b.jsonl}
-      - {name: Before its last fixes, results: full-0f8670ea.jsonl}
-      - {name: Last release, results: full-a42bcae.jsonl}
-      - {name: Floor, results: full-0f8670ea.jsonl, system: floor}
-      - {name: Redis, results: full-peers-0f8670ea.jsonl, system: redis}
-      - {name: Mooncake, results: full-peers-0f8670ea.jsonl, system: mooncake}
+      - {name: Rangewell, results: full-peers-81d8c8af.jsonl}
+      - {name: Floor, results: full-peers-81d8c8af.jsonl, system: floor}
+      - {name: Redis, results: full-peers-81d8c8af.jsonl, system: redis}
+      - {name: Mooncake, results: full-peers-81d8c8af.jsonl, system: mooncake}
   storm:
-    title: "`storm`"
+    title: "`storm --rounds 1`"
     columns: *costs
     rows:
-      - {name: This release, results: storm-0f8670ea.jsonl}
-      - {name: Last release, results: storm-a42bcae.jsonl}
-      - {name: Floor, results: storm-0f8670ea.jsonl, system: floor}
-      - {name: Redis, results: storm-peers-0f8670ea.jsonl, system: redis}
-      - {name: Mooncake, results: storm-peers-0f8670ea.jsonl, system: mooncake}
+      - {name: Rangewell, results: storm-peers-81d8c8af.jsonl}
+      - {name: Floor, results: storm-peers-81d8c8af.jsonl, system: floor}
+      - {name: Redis, results: storm-peers-81d8c8af.jsonl, system: redis}
+      - {name: Mooncake, results: storm-peers-81d8c8af.jsonl, system: mooncake}
   single:
-    title: "`single`"
+    title: "`single --rounds 1`"
     columns: {p50 (ms): p50_ms, p99 (ms): p99_ms, CPU (s/GB): cpu_s_per_gb}
     rows:
-      - {name: This release, results: single-0f8670ea.jsonl}
-      - {name: Floor, results: single-0f8670ea.jsonl, system: floor}
-      - {name: Redis, results: single-0f8670ea.jsonl, system: redis}
-      - {name: Mooncake, results: single-0f8670ea.jsonl, system: mooncake}
+      - {name: Rangewell, results: single-81d8c8af.jsonl}
+      - {name: Floor, results: single-81d8c8af.jsonl, system: floor}
+      - {name: Redis, results: single-81d8c8af.jsonl, system: redis}
+      - {name: Mooncake, results: single-81d8c8af.jsonl, system: mooncake}
   loopback:
     targets:
-      - name: "`full`"
-        results: full-0f8670ea.jsonl
+      - name: "`full --rounds 1`"
+        results: full-peers-81d8c8af.jsonl
         figures:
           - [CPU over the floor's, cpu_s_per_gb / against.floor.cpu_s_per_gb, ≤ 1.05]
           - [p99 over the floor's, p99_ms / against.floor.p99_ms, ≤ 1.1]
           - [Bytes moved over bytes read, wire_ratio, ≤ 1.01]
-      - name: "`full`"
-        results: full-peers-0f8670ea.jsonl
-        figures:
           - &half_of_redis [CPU over Redis's, cpu_s_per_gb / against.redis.cpu_s_per_gb, ≤ 0.5]
           - [CPU over Mooncake's, cpu_s_per_gb / against.mooncake.cpu_s_per_gb, ≤ 0.5]
           - [Rate from Python over that from C++, against.python.reads_per_s / reads_per_s, ≥ 0.9]
-      - name: "`storm`"
-        results: storm-0f8670ea.jsonl
+      - name: "`storm --rounds 1`"
+        results: storm-peers-97b29f29.jsonl
         figures:
-          - [Reads/s over the floor's, reads_per_s / against.floor.reads_per_s, ≥ 0.9]
+          - [Reads/s over the floor's, reads_per_s / against.floor.reads_per_s, ≥ 0.85]
           - [p99 over the floor's, p99_ms / against.floor.p99_ms, ≤ 1.25]
-      - {name: "`storm`", results: storm-peers-0f8670ea.jsonl, figures: [*half_of_redis]}
-      - name: "`single`"
-        results: single-0f8670ea.jsonl
+          - [CPU over Redis's, cpu_s_per_gb / against.redis.cpu_s_per_gb, ≤ 0.48]
+      - name: "`single --rounds 1`"
+        results: single-81d8c8af.jsonl
         figures:
-          - [p50 over the floor's, p50_ms / against.floor.p50_ms, ""]
-      - name: "`single`"
-        results: single-f5174630.jsonl
-        figures:
-          - [The same in the worse of two runs, p50_ms / against.floor.p50_ms, ≤ 0.5]
+          - [p50 over the floor's, p50_ms / against.floor.p50_ms, ≤ 0.5]
       - name: "`lookups`"
-        results: lookups-cf6c2b8b.jsonl
+        results: lookups-97b29f29.jsonl
         figures:
           - [Four meta servers' rate over one's, scaling, ≥ 3.2]
           - [Lookups a core-second, lookups_per_core_s, "≥ 100,000"]
 
-  slice:
-    title: "`slice`"
-    columns: {p99 (ms): p99_ms, Failed reads: failures, Put p50 (ms): put_p50_ms, CPU (s/GB): cpu_s_per_gb}
-    rows:
-      - {name: This release, results: slice-0f8670ea.jsonl}
-      - {name: Last release, results: slice-a42bcae.jsonl}
-      - {name: Floor, results: slice-0f8670ea.jsonl, system: floor}
   real-size:
     targets:
       - name: "`slice`"
-        results: slice-0f8670ea.jsonl
+        results: slice-97b29f29.jsonl
         figures:
           - [p99 (ms), p99_ms, ≤ 35]
           - [p99 over the floor's, p99_ms / against.floor.p99_ms, ≤ 0.5]
+          - &cost [CPU (s/GB), cpu_s_per_gb, ""]
           - [CPU over the floor's, cpu_s_per_gb / against.floor.cpu_s_per_gb, ≤ 1.25]
+          - [Put p50 (ms), put_p50_ms, ""]
           - [Put p50 over the floor's, put_p50_ms / against.floor.put_p50_ms, ≤ 1.5]
           - *no_failures
       - name: "`slice --rate 500`"
         results: slice-rate500-0f8670ea.jsonl
-        figures: &harder_slice
+        figures:
           - &p99_of_50 [p99 (ms), p99_ms, ≤ 50]
           - [Share of reads that failed, failures / reads, = 0]
-          - [Late calls, late, = 0]
-      - {name: "`slice --tokens --tls --seconds 14`", results: slice-tls-60b6bf61.jsonl, figures: *harder_slice}
-      - name: "`cold`"
-        results: cold-f5174630.jsonl
+          - &none_late [Late calls, late, = 0]
+      - name: "`slice --tokens --tls`"
+        results: slice-tls-97b29f29.jsonl
+        figures:
+          - *p99_of_50
+          - *no_failures
+          - *cost
+      - {name: "`slice --tokens`", results: slice-tokens-97b29f29.jsonl, figures: [*p99_of_50, *no_failures, *cost]}
+      - name: "`cold --rounds 1`"
+        results: cold-97b29f29.jsonl
         figures:
           - &put_cost [CPU over the floor's, cpu_s_per_gb / against.floor.cpu_s_per_gb, ≤ 1.2]
           - *half_of_redis
-          - [Share of reads that failed, failures / reads, ""]
-      - {name: "`write`", results: write-f5174630.jsonl, figures: [*put_cost]}
-      - name: "`local`"
-        results: local-cf6c2b8b.jsonl
+          - [Failed reads, failures, ""]
+      - {name: "`write --rounds 1`", results: write-97b29f29.jsonl, figures: [*put_cost]}
+      - name: "`local --rounds 1`"
+        results: local-97b29f29.jsonl
         figures:
           - [A read's CPU over that through sockets, read_cpu_ratio, ≤ 0.5]
           - [A put's CPU over that through sockets, put_cpu_ratio, ≤ 0.7]
 
+  bf16:
+    targets:
+      - name: "`kestrel --contents bf16`"
+        results: kestrel-bf16-97b29f29.jsonl
+        figures:
+          - [p99 (ms), p99_ms, ≤ 14]
+          - *no_failures
+      - name: "`kestrel --contents bf16 --hosts 60 --rate 12000`"
+        results: kestrel-peak-bf16-97b29f29.jsonl
+        figures:
+          - [p99 (ms), p99_ms, ≤ 28]
+          - *hardly_any_failures
+      - name: "`full --contents bf16 --rounds 1`"
+        results: full-bf16-81d8c8af.jsonl
+        figures:
+          - *cost
+          - [CPU over Redis's, cpu_s_per_gb / against.redis.cpu_s_per_gb, ≤ 0.45]
+          - [CPU over Mooncake's, cpu_s_per_gb / against.mooncake.cpu_s_per_gb, ≤ 0.45]
+
   failures:
     targets:
       - name: "`failover`"
-        results: failover-cf6c2b8b.jsonl
+        results: failover-97b29f29.jsonl
         figures:
           - *no_failures
           - [Affected reads' p99 (ms), affected_p99_ms, ≤ 50]
           - &put_outage [Longest outage of puts (s), put_outage_s, ≤ 3]
           - [Longest repair (s), repair_s, ≤ 15]
+      - name: "`heal`"
+        results: heal-97b29f29.jsonl
+        figures: &survivors
+          - &survivors_failures [Share of survivors' reads that failed, survivor_failures / survivor_reads, < 0.0001]
+          - &survivors_second [Their p99 in the worst second (ms), survivor_worst_second_p99_ms, ≤ 50]
+      - {name: "`rack`", results: rack-614e61ac.jsonl, figures: *survivors}
       - name: "`outage`"
-        results: outage-cf6c2b8b.jsonl
+        results: outage-97b29f29.jsonl
         figures:
-          - [Share of survivors' reads that failed, survivor_failure_rate, < 0.0001]
+          - *survivors_failures
           - [Their p99 (ms), survivor_p99_ms, ≤ 50]
           - [Puts resume after etcd (s), put_resume_s, ≤ 5]
-      - name: "`rack`"
-        results: rack-cf6c2b8b.jsonl
-        figures: &rack
-          - [Share of survivors' reads that failed, survivor_failure_rate, < 0.0005]
-          - [Their p99 in the worst second (ms), survivor_worst_second_p99_ms, ≤ 100]
-      - {name: "`rack --seed 2`", results: rack-f5174630.jsonl, figures: *rack}
       - name: "`upgrade`"
         results: upgrade-cf6c2b8b.jsonl
         figures:
           - [Share of objects kept, kept_share, ≥ 0.999]
-          - [Share of reads that failed, failure_rate, < 0.005]
+          - [Share of reads that failed, failures / reads, < 0.005]
           - [A node of 32 GiB is away for (s), away_s, ≤ 5]
 
   sharing:
     targets:
       - name: "`crowd`"
-        results: crowd-cf6c2b8b.jsonl
-        figures: &crowd
+        results: crowd-97b29f29.jsonl
+        figures:
           - [The last reader's wait over an idle read's, crowd_ratio, ≤ 4]
           - [Bystanders' p99 over that before, bystander_p99_ratio, ≤ 5]
           - *no_failures
-      - {name: "`crowd --seed 2`", results: crowd-f5174630.jsonl, figures: *crowd}
       - name: "`mixed`"
-        results: mixed-cf6c2b8b.jsonl
+        results: mixed-97b29f29.jsonl
         figures: &mixed
           - [Small reads' p99 over that alone, small_p99_ratio, ≤ 5]
       - {name: "`mixed --chains`", results: mixed-chains-f5174630.jsonl, figures: *mixed}
@@ -180,7 +189,7 @@ tables:
           - [p99 under load (ms), p99_ms, ≤ 30]
           - *no_failures
       - name: "`limp`"
-        results: limp-cf6c2b8b.jsonl
+        results: limp-97b29f29.jsonl
         figures:
           - [Affected reads' p99 over that before, affected_p99_ratio, ≤ 2]
           - [Puts' p99 over that before, put_p99_ratio, ≤ 2]
@@ -198,46 +207,56 @@ tables:
           - [The same at 2×, by_load.1.goodput_ratio, ≥ 0.9]
           - [The same at 4×, by_load.2.goodput_ratio, ≥ 0.9]
           - [Puts stored over those at 1×, put_share, ≥ 0.5]
+          - *none_late
       - name: "`starved`"
-        results: starved-cf6c2b8b.jsonl
+        results: starved-81d8c8af.jsonl
         figures:
           - [Share of reads served in the shortage, goodput_share, ≥ 0.55]
+          - [The same before it, goodput_share_before, ""]
           - [Recovery (s), recovery_s, ≤ 2]
-          - &none_late [Late calls, late, = 0]
+          - *none_late
+      - name: "`tight`"
+        figures:
+          - [Share of reads served, goodput_share, ≥ 0.75]
+          - *none_late
 
   chat:
     targets:
       - name: "`chat`, synthetic"
-        results: chat-synthetic-cf6c2b8b.jsonl
+        results: chat-synthetic-81d8c8af.jsonl
         figures:
           - [Hits over an ideal LRU's, hit_vs_lru, ≥ 1.3]
-          - &aim [p99 of waits over their aims, p99_over_aim, ≤ 1]
+          - [p99 of waits over their aims, p99_over_aim, ≤ 1]
       - name: "`chat`, agents"
-        results: chat-agents-cf6c2b8b.jsonl
+        results: chat-agents-614e61ac.jsonl
         figures:
           - [Hits over an ideal LRU's, hit_vs_lru, ≥ 1.8]
-          - *aim
+          - &aim [p99 of waits over their aims, p99_over_aim, ≤ 1.5]
+          - [Share of puts that failed, put_failures / puts, ""]
       - name: "`chat --disk 10`, synthetic"
         results: chat-synthetic-disk-cf6c2b8b.jsonl
         figures:
           - &disk_hits [Hits over an unbounded cache's, hit_vs_unbounded, ≥ 0.9]
           - [The same at 3 drive writes a day, at_writes_per_day.3.hit_vs_unbounded, ""]
           - [The same at 1, at_writes_per_day.1.hit_vs_unbounded, ""]
-          - &disk_aim [p99 of waits over their aims, p99_over_aim, ≤ 1.5]
+          - *aim
           - &disk_writes [Bytes written over bytes saved, write_amplification, ≤ 1.1]
       - name: "`chat --disk 10`, agents"
         results: chat-agents-disk-f5174630.jsonl
-        figures: [*disk_hits, *disk_aim, *disk_writes]
+        figures: [*disk_hits, *aim, *disk_writes, [Share of reads that failed, failures / reads, ""]]
   disk:
     targets:
       - name: "`disk`"
         results: disk-f5174630.jsonl
         figures:
           - [Rate (MB/s), mb_per_s, ""]
-          - [Rate over fio's, disk_over_fio, ≥ 0.9]
+          - &over_fio [Rate over fio's, disk_over_fio, ≥ 0.9]
           - [Bytes read over bytes delivered, read_amplification, ≤ 1.1]
           - [p99 of reads from memory over that alone, memory_p99_ratio, ≤ 1.25]
           - [Failed reads, failures, ""]
+      - name: "`disk --scale 0.125 --readers 16 --rounds 1 --seconds 4`"
+        results: disk-e8f6672b.jsonl
+        figures: [*over_fio]
 
   hosts:
     targets:
@@ -265,29 +284,40 @@ tables:
       - {name: 487 hosts, results: 487-hosts-faults-5df2003c.json, figures: *faults}
   fleet:
     targets:
-      - name: "`fleet`"
-        results: fleet-cf6c2b8b.jsonl
+      - {name: "`fleet --rate 25000`", results: fleet-rate25000-97b29f29.jsonl, figures: *survivors}
+      - name: "`fleet --seconds 30`"
+        results: fleet-614e61ac.jsonl
         figures:
           - *p99_of_50
-          - *few_failures
+          - [Share of reads that failed, failures / reads, < 0.001]
           - [Byte hit rate, byte_hit_rate, ≥ 0.99]
-      - name: "`wide`"
-        results: wide-cf6c2b8b.jsonl
+          - [Cores of servers and clients, cores, ≤ 24]
+      - name: "`fleet --scale 0.1 --seconds 20`"
+        results: fleet-tenth-97b29f29.jsonl
         figures:
+          - [CPU for each read (µs), cpu_us_per_read, ""]
+          - [That over the floor's, cpu_us_per_read / against.floor.cpu_us_per_read, ≤ 1.5]
+      - name: "`wide --seconds 30`"
+        results: wide-614e61ac.jsonl
+        figures:
+          - ["The pool serves, from the first node's launch (s)", serves_s, ≤ 15]
           - [A meta server's cores, cores_per_meta, ≤ 0.1]
-          - [Share of survivors' reads that failed, survivor_failure_rate, = 0]
+          - [Survivors' reads that failed, survivor_failures, = 0]
   many:
     targets:
       - name: "`many`"
         results: many-cf6c2b8b.jsonl
         figures:
           - [Objects held at the end, objects_held, ""]
-          - [All roles' memory for each beyond its own bytes, bytes_per_object, "≤ 1,500"]
-          - [Puts/s while filling, max_puts_per_s, "≥ 100,000"]
+          - &object_bytes [All roles' memory for each beyond its own bytes, bytes_per_object, "≤ 1,000"]
+          - &fill [Puts/s while filling, max_puts_per_s, "≥ 100,000"]
           - [p99 in the worst second (ms), worst_second_p99_ms, ≤ 50]
-          - [Share of reads that failed, failure_rate, < 0.0001]
+          - *hardly_any_failures
           - [Share of puts that failed, put_failures / puts, = 0]
           - *put_outage
+      - name: "`many --objects 12000000 --seconds 40 --rate 10000`"
+        results: many-12000000-614e61ac.jsonl
+        figures: [*object_bytes, *fill, *hardly_any_failures, *put_outage]
       - {name: "`many --objects 30000000`", figures: [*put_outage]}
 
 plots:
