@@ -182,6 +182,24 @@ def test_the_replica_log_names_what_a_disk_brings_back(
         eventually(lambda: recovered() == hits(pool, objects))
 
 
+def test_a_pin_outlives_a_restart_of_the_servers_and_then_of_its_holder_from_disks(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 80)
+        assert pool.pin(["key0"], 3600) == [True]
+    cluster.kill(*cluster.names("meta"))
+    for name in cluster.names("meta"):
+        cluster.restart(name)
+    cluster.await_ready()
+    cluster.send(signal.SIGINT, "node:0")
+    eventually(lambda: not cluster.alive("node:0"))
+    start_again(cluster)
+    with cluster.connect() as pool:
+        eventually(lambda: set(pool.explain("key0").tiers.values()) == {"memory"})
+        assert 3000 < pool.explain("key0").pinned_for < 3605
+        assert pool.read("key0") == objects["key0"]
+
+
 def test_a_restart_keeps_memory_and_disks(start_pool, disks):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
     with cluster.connect() as pool:
