@@ -192,6 +192,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [sorting-the-known-issues.md](sorting-the-known-issues.md) | Which entries are bugs, limits or assumptions, and how the manual was split |
 | [a-stranger-reads.md](a-stranger-reads.md) | What a model that was new to the project misread, and the pages that had missed disks and quotas |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |
+| [by-the-manual.md](by-the-manual.md) | Installing, running, recovering and upgrading a pool from the manual alone |
 | [bare-debian.md](bare-debian.md) | The wheel with only Python, and trying to break the fixes to disks, quotas and `forget` |
 
 ## Bugs
