@@ -124,6 +124,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [audit-recency.md](audit-recency.md) | How the audit judges evictions without the nodes' word |
 | [audit-recovery.md](audit-recovery.md) | The audit, and a pool that halts |
 | [audit-membership.md](audit-membership.md) | An audit of the one view, on real processes |
+| [final-checks.md](final-checks.md) | The audit, records of calls under faults, upgrades and earlier scripts on the final code, and what they found |
 | [breaking-the-cheaper-calls.md](breaking-the-cheaper-calls.md) | Trying to break suggested nodes, rests, threads, pins, prefixes and resizes |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [rebuilding-the-worst-rooms.md](rebuilding-the-worst-rooms.md) | The store in parts with their own state, one HTTP client for etcd, and one meaning for *pin* |
