@@ -34,9 +34,11 @@ That is the client's own call, so the budgets, the one call at a time and the wa
 | **The longest pin wins, unless this owner has ended one** | Chosen |
 
 Three stories cover a holder that was away for the pin, one that was away for its end, and crashes of every holder in turn. With the comparison switched off, each failed on all 4 seeds.
+On real processes, `test_a_pin_outlives_a_restart_of_the_servers_and_then_of_its_holder_from_disks` fails at `97b29f29`.
 
 **What is left.** If a pin is ended while a holder is away, and the shard changes hands before that returns, the new owner believes the holder. The pin then comes back on all holders, where it used to stay on that one.
 That costs memory within the budget, and no object, and ending it again mends it. `ButAnEndedOneStillReturnsIfItsShardChangesHandsWhileAHolderIsAway` shows it.
+A tester found on real processes that it also comes back if the other holders evict the object meanwhile, since the note goes with the entry.
 A pin is lost if its owner and all its holders crash together. The note is not in the model, which has no pins. Its cost in a takeover among many pinned objects was not measured.
 
 ## Keeping it

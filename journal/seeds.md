@@ -265,3 +265,36 @@ Each was only read in its narration. None was run on the earlier design, where t
 | 17005163 | A needless repair | One holder evicted its replica before the put was acknowledged, and another was drained. No node or server failed. The cause is not known |
 | 57001677 | A needless repair | It follows a rolling restart, a wipe and `recover` |
 | 57002253 | The pool does not serve a minute after its last fault | Three nodes were unproved, and the simulated operator gave its order only at 93 s, since it declines half the time. The new generation's owners then took their shards |
+
+## The last runs of the round
+
+The aim was 150,000 new seeds. **Only 70,300 are counted here,** since they shared 32 cores with compilers. None gave wrong bytes, revived a version or lost an object. One miss gave a wrong reason, and six other seeds failed a check.
+
+| Kind | First seed at `97b29f29` | Seeds | Failed | First seed at `5df2003c` | Seeds | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ordinary | 2000000 | 12,000 | 2011360 | 3000000 | 20,000 | |
+| Hard | 12000000 | 4,000 | | 13000000 | 10,000 | 13004875, 13008416 |
+| Drives | 22000000 | 600 | | 23000000 | 1,500 | |
+| Bad disks | 27000000 | 600 | | 28000000 | 1,200 | 28000761 |
+| Managed | 42000000 | 2,000 | | 43000000 | 4,000 | |
+| Lost ledgers | 52000000 | 2,000 | | 53000000 | 4,000 | 53000302, 53000589 |
+| Pins and resizes | 62000000 | 1,400 | | 63000000 | 2,800 | 63002648 |
+| Resting streams | 72000000 | 1,400 | | 73000000 | 2,800 | |
+| All | | 24,000 | 1 | | 46,300 | 6 |
+
+A model replayed each. All that failed at `5df2003c` fail at `97b29f29` too, but for 13004875 and 63002648. The last five rows are open, and no check was changed for them.
+
+| Seed | The check said | Cause |
+| --- | --- | --- |
+| 2011360 | A miss has the wrong reason | The product's, and [fixed](bugs/evicted-and-called-lost.md) |
+| 53000589 | An exception | The check's, and mended. A node got a new copy while a held drive had one. A remove dropped the first, and the second when the drive was back. The checks had been told that this one had failed, and now hear of no drop of it |
+| 28000761 | A needless repair | By the narration, the known case of [a set from a disk](bugs/needless-repairs.md#still-open): two holders shed, and then all three crashed |
+| 13004875 | The same | By the narration, a drain's copy was shed 79 ms after it was made, while its original was still there, and the drain copied again. Why the check did not allow that was not traced |
+| 53000302 | The same | By the narration, the check's. An operator kept two nodes of four, and the replica of one that stayed out was rebuilt |
+| 13008416 | A drop for no reason | By the narration, the check's. A drained node dropped its replica, and another holder found damage 0.8 ms later, before the check looked. Two sound replicas stayed |
+| 63002648 | An object has only spares | Probably the check's. A node that restarted with less memory evicted the keeper's replica, and then found 17 on a drive. Prints show that it later listed this one and was ordered to keep it. The checks were never told that it was back. No read confirmed it |
+
+Before the fixes of that hour landed, 400 seeds ran from 55000000, 1,500 from 63000000 and 600 from 73000000, and none failed. The table's last two kinds repeat those numbers. After the check's mend, 200 ran from 25700000.
+
+**A run can depend on the heap's layout.** Two of those 200 took another course with the mend, and each first differed in the time of a handover. For 25700191 an unused field in the simulator was enough.
+`ShardSet::HandOverUnwanted` keeps its heirs in a map by their addresses in memory, which is the likely cause. Any order is right, and one build replays exactly. It was found after the source had frozen, and should go by the members' ids.

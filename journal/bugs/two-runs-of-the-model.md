@@ -2,6 +2,7 @@
 
 **Who found it.** A variant of the model that sends every node a heartbeat as a shard opens, as the product does: see [cheap takeovers](../cheap-takeovers.md#the-model). It had been put aside, untraced, for a form that passed.
 The model now has that heartbeat. So most seeds on older pages need the model of `97b29f29`.
+With both fixes it passed 65,000 seeds: 40,000 from 10,000,000, and 5,000 from the start of each other kind.
 
 ```sh
 build-model/metadata-model trace 10032399 KeptIsUnknown
