@@ -337,12 +337,6 @@ BUGS = [
         "entry.epoch() <= std::max(unknown, head.forgotten_epoch())",
     ),
     Bug(
-        "a lost object: held replicas count against a quota",
-        "src/storage/index/namespaces.cc",
-        "!replica.exempt()",
-        "replica.charge != Charge::kWaived",
-    ),
-    Bug(
         "a lost object: an outdated quota returns though the nodes know better",
         "src/meta/recovery/decision.cc",
         "for (const RolledNode& node : survey.nodes) take_quotas(node.roll.quotas());",

@@ -30,7 +30,7 @@ STORY_SHARDS = 97
 UNIT_SUITES = (
     *("CallerMemory", "Expiries", "KeptMemory", "LabelControl", "MergedLabels", "NamespacesTest"),
     *("Recovery", "RecencyPolicyTest", "RoomTest", "RosterNames", "ShardTableTest", "*Slabs", "StoreWith*"),
-    *("FullDrive", "UnwritableBlocks"),
+    *("FullDrive", "Past", "UnwritableBlocks"),
 )
 CATCHERS = Path(__file__).with_name("catchers.json")
 

@@ -53,6 +53,36 @@ TEST_P(Returning, AMemberThatTheOwnerHasNeverListedIsAwaitedWhenItStartsFromItsD
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
+// The wait for its earlier run then ends while the new one is still listing.
+TEST_P(Returning, SoIsOneThatStartsJustBeforeItsEarlierRunLapses) {
+  Program& holder = BeginWithOneCopyOnDisk();
+  Program& owner = sim->metas()[0];
+  Program& other = sim->metas()[1];
+  Cut(holder, owner);
+  AddNodeHeardOnlyBy(owner);
+  sim->Kill(owner);
+  sim->Kill(other);
+  sim->Start(owner);
+  Until([&] {
+    return sim->Map().members_size() == 1 && sim->Map().shards(0).owner() == owner.meta->membership().id();
+  });
+  Cut(other.id(), owner.id());  // So that it never has a mirror to take over with.
+  sim->Start(other);
+  sim->RunFor(14s);
+  ASSERT_EQ(&Owner("k"), &owner);
+
+  sim->Kill(holder);
+  Heal();
+  Slow(holder.id(), owner.id(), 900ms);
+  sim->RunFor(7500ms);
+  sim->Start(holder);
+  for (int i = 0; i < 60; ++i) {
+    const Call& stat = sim->Await(sim->Stat(1, "k", 100ms));
+    EXPECT_NE(stat.status.code(), Code::kMiss) << stat.ToString();
+  }
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
 // If the tombstone never landed, the version before could come back after this one had been read.
 TEST_P(Returning, APreparedReplicaIsNotCommittedAheadOfItsTombstone) {
   Begin({.shards = 1});
