@@ -790,9 +790,8 @@ BUGS = [
     Bug(
         "shared memory: a slab passes to another namespace with its old memory",
         "src/storage/memory/arena.cc",
-        "io::Descriptor old = std::move(slab.descriptor);",
-        """if (slab.serial != 0) return slab.audience = audience, io::Descriptor();
-        io::Descriptor old = std::move(slab.descriptor);""",
+        "slab.serial == 0 && slab.descriptor ? io::Descriptor()",
+        "slab.descriptor ? io::Descriptor()",
     ),
     Bug(
         "shared memory: slabs take new objects after a revocation",
