@@ -12,7 +12,7 @@ The aim was one set of figures from one commit. All the scenarios take over thre
 4. `5df2003c` took turns with `af5ea743` and `955996b`, and then ran one seed of as many large scenarios as fitted.
 
 The files in `bench/results/` are extracts with four digits, and no record was kept. `host_wait_s` is how long the machine's processors waited for the host's, in all. Over 100 s spoils a run, and such runs are reported like the others.
-`cores` is the sum of `cores_used` without the benchmark's own. The files of `614e61ac` are copied from `large-614e61ac.txt`.
+`cores` is the sum of `cores_used` without the benchmark's own. The file of `614e61ac` is copied from `large-614e61ac.txt`.
 
 ## What went wrong
 
@@ -20,10 +20,15 @@ The files in `bench/results/` are extracts with four digits, and no record was k
 - **`starved` had 32 late calls,** on a host that held processors back for 141 s. Ten reads missed unfairly by the benchmark's count, and the checker allowed them.
 - **Mooncake 0.3.15 did not start in the second sitting.** It links `libmlx5`, which 0.3.13 did not, and which Debian has in `ibverbs-providers`. So those runs have no figures for it, and each spent about 25 s waiting for it.
   `make bench` still installs 0.3.13, because the engines' benchmarks have not run with the newer one.
-- **Mooncake's newer transport did not start.** With `MC_USE_TENT=1` and our other settings, it says `Failed to construct Transfer Engine instance: InvalidArgument`. It may need settings of its own, so this says nothing about its speed.
+- **Mooncake's newer transport did not start.** With `MC_USE_TENT=1` and our other settings, it says `Failed to construct Transfer Engine instance: InvalidArgument`. The rest of that line was cut off.
+  Afterwards, the same start of a line ended in `No available IP address` in a network namespace that had only loopback, and a lone client stored and read an object where the host had another address. So the fault is probably in our set-up, and its speed is unknown.
+  In that namespace it starts if `MC_TENT_CONF` names a file that sets `rpc_server_hostname` to `127.0.0.1`. Try that next.
 - **`slice` with TLS failed 22% of its reads.** `60b6bf61` had not met the target either. These processors lack AVX-512.
 - **`failover` failed one read by a timeout,** as it did at `cf6c2b8b`.
 - **`local` costs more for a put through shared memory than through sockets,** 1.12 times in one turn of 10 s. It was not profiled.
+- **`fleet --rate 25000` missed its target on `5df2003c`, in one run of three.** The host held processors back for 664 s in that run, and 2,089 reads were refused. The other two, and the three of `97b29f29`, failed no survivor's read. It was not repeated.
+- **At `--hosts 60 --rate 12000`, `kestrel` refuses more reads than `af5ea743`:** 55, 19 and 41 against 0, 2 and 1, for a p99 that is 1 to 2 ms lower. Which change did that is not known.
+- **`slice --rate 500` still collapses,** with 5,852 late calls, on a host that held processors back for 341 s. Of its failures, 2,420 were misses. Its 113 refused puts may explain most, but `slice` has no checker of misses.
 
 ## Not run
 
@@ -72,3 +77,45 @@ Most scenarios had one seed, and no rate between 250 and 500 was tried for `slic
 | `81d8c8af` | `single --rounds 1 --against floor,redis,mooncake --seed 1` | 58 | 0 | 1,812 | 0 | 0 | 0 | 8.138 | stalled 147 ms |
 | `81d8c8af` | `chat --trace synthetic_trace.jsonl --seed 1` | 36 | 1 | 35,937 | 0 | 0 | 0 | 45.72 |  |
 | `81d8c8af` | `full --rounds 1 --against floor,redis,mooncake,python --seed 2` | 68 | 2 | 4,697 | 0 | 0 | 0 | 54.08 | stalled 73 ms |
+| `af5ea743` | `kestrel --seed 1` | 92 | 9 | 599,919 | 0 | 0 | 0 | 18.04 |  |
+| `5df2003c` | `kestrel --seed 1` | 82 | 2 | 599,919 | 0 | 0 | 0 | 17.55 |  |
+| `955996b` | `kestrel --seed 1` | 78 | 1 | 599,919 | 21,267 | 0 | 0 | 250.3 |  |
+| `af5ea743` | `kestrel --seed 2` | 82 | 1 | 599,518 | 0 | 0 | 0 | 18.63 |  |
+| `5df2003c` | `kestrel --seed 2` | 81 | 4 | 599,518 | 0 | 0 | 0 | 18.16 |  |
+| `955996b` | `kestrel --seed 2` | 77 | 1 | 599,518 | 32,519 | 0 | 0 | 250.4 |  |
+| `af5ea743` | `kestrel --seed 3` | 80 | 0 | 599,576 | 0 | 0 | 0 | 18.19 |  |
+| `5df2003c` | `kestrel --seed 3` | 81 | 1 | 599,576 | 0 | 0 | 0 | 18.1 |  |
+| `955996b` | `kestrel --seed 3` | 77 | 2 | 599,576 | 40,729 | 0 | 0 | 250.4 |  |
+| `af5ea743` | `fleet --rate 25000 --seed 1` | 116 | 1 | 1,500,047 | 311,373 | 0 | 0 | 251.0 | lagged 10.11 ms |
+| `5df2003c` | `fleet --rate 25000 --seed 1` | 105 | 1 | 1,500,047 | 22 | 0 | 0 | 6.461 |  |
+| `af5ea743` | `fleet --rate 25000 --seed 2` | 106 | 1 | 1,498,569 | 357,722 | 0 | 0 | 251.1 | lagged 9.962 ms |
+| `5df2003c` | `fleet --rate 25000 --seed 2` | 128 | 664 | 1,498,569 | 2,214 | 0 | 0 | 55.01 | lagged 13.47 ms |
+| `af5ea743` | `fleet --rate 25000 --seed 3` | 126 | 308 | 1,499,029 | 353,335 | 0 | 0 | 251.1 | lagged 13.37 ms |
+| `5df2003c` | `fleet --rate 25000 --seed 3` | 106 | 1 | 1,499,029 | 42 | 0 | 0 | 7.023 |  |
+| `af5ea743` | `kestrel --hosts 60 --rate 12000 --seconds 30 --seed 1` | 45 | 2 | 359,544 | 0 | 0 | 0 | 53.78 |  |
+| `5df2003c` | `kestrel --hosts 60 --rate 12000 --seconds 30 --seed 1` | 46 | 2 | 359,544 | 55 | 0 | 0 | 52.74 |  |
+| `af5ea743` | `full --rounds 1 --seed 1` | 15 | 0 | 5,130 | 0 | 0 | 0 | 60.75 |  |
+| `5df2003c` | `full --rounds 1 --seed 1` | 15 | 0 | 5,426 | 0 | 0 | 0 | 51.0 |  |
+| `af5ea743` | `storm --rounds 1 --seed 1` | 15 | 0 | 223,748 | 0 | 0 | 0 | 25.7 |  |
+| `5df2003c` | `storm --rounds 1 --seed 1` | 15 | 0 | 229,039 | 0 | 0 | 0 | 25.44 |  |
+| `af5ea743` | `kestrel --hosts 60 --rate 12000 --seconds 30 --seed 2` | 45 | 0 | 359,933 | 2 | 0 | 0 | 52.2 |  |
+| `5df2003c` | `kestrel --hosts 60 --rate 12000 --seconds 30 --seed 2` | 45 | 0 | 359,933 | 19 | 0 | 0 | 50.36 |  |
+| `af5ea743` | `full --rounds 1 --seed 2` | 15 | 0 | 5,040 | 0 | 0 | 0 | 57.73 |  |
+| `5df2003c` | `full --rounds 1 --seed 2` | 15 | 0 | 5,027 | 0 | 0 | 0 | 53.47 |  |
+| `af5ea743` | `storm --rounds 1 --seed 2` | 15 | 0 | 219,095 | 0 | 0 | 0 | 26.81 |  |
+| `5df2003c` | `storm --rounds 1 --seed 2` | 15 | 0 | 222,610 | 0 | 0 | 0 | 26.04 |  |
+| `af5ea743` | `kestrel --hosts 60 --rate 12000 --seconds 30 --seed 3` | 45 | 1 | 359,811 | 1 | 0 | 0 | 52.21 |  |
+| `5df2003c` | `kestrel --hosts 60 --rate 12000 --seconds 30 --seed 3` | 46 | 1 | 359,811 | 41 | 0 | 0 | 49.95 |  |
+| `af5ea743` | `full --rounds 1 --seed 3` | 15 | 0 | 5,214 | 0 | 0 | 0 | 56.37 |  |
+| `5df2003c` | `full --rounds 1 --seed 3` | 15 | 0 | 5,337 | 0 | 0 | 0 | 50.48 |  |
+| `af5ea743` | `storm --rounds 1 --seed 3` | 15 | 0 | 233,072 | 0 | 0 | 0 | 25.38 |  |
+| `5df2003c` | `storm --rounds 1 --seed 3` | 15 | 0 | 234,810 | 0 | 0 | 0 | 24.91 |  |
+| `5df2003c` | `time_table.py run fleet --seed 1` | 120 | 0 | 2,999,576 | 246,201 | 0 | 0 | 250.0 | lagged 18.12 ms |
+| `5df2003c` | `wide --phases --seed 1` | 91 | 11 | 29,829 | 563 | 0 | 0 | 250.0 |  |
+| `5df2003c` | `rack --seed 1` | 80 | 11 | 479,914 | 64 | 0 | 0 | 28.07 |  |
+| `5df2003c` | `overload --puts --seed 1` | 116 | 1 | 1,301,185 | 644,857 | 0 | 0 | 250.0 |  |
+| `5df2003c` | `tight --seed 1` | 80 | 0 | 564,847 | 28,583 | 0 | 0 | 250.0 | stalled 65 ms, lagged 38.81 ms |
+| `5df2003c` | `slice --rate 500 --seed 1` | 87 | 341 | 30,059 | 13,583 | 0 | 5,852 | 1,788 | stalled 150 ms, lagged 1788 ms |
+| `5df2003c` | `heal --seed 1` | 79 | 16 | 299,690 | 10,492 | 0 | 0 | 250.3 |  |
+| `5df2003c` | `chat --trace agent_trace.jsonl --seed 1` | 177 | 8 | 23,079 | 0 | 0 | 0 | 731.4 |  |
+| `5df2003c` | `tight --seed 2` | 77 | 0 | 564,634 | 4,298 | 0 | 0 | 103.1 | stalled 57 ms, lagged 16.79 ms |

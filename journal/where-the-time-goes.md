@@ -284,3 +284,32 @@ None had a wrong read, a late call or a broken promise.
 
 **32 cores still cannot carry the full rate.** They were 1.5% idle, and the first seconds failed as many reads as the takeover's. Another 13% of reads were fair misses, and 14% of puts were refused. Six reads missed unfairly by the benchmark's count, and one in `many`. The checker allowed them, and we did not trace them.
 `wide`'s 2,000 nodes served 12.7 s after the first was launched, and 3.0 s after the last. It was 14.0 s before the servers spoke to only 8 nodes a millisecond.
+
+## The full rate on 32 cores, at `5df2003c`
+
+This is one run of `time_table.py run fleet --seed 1`, at its full length on a quiet host. Of 3.0 million reads 8.2% failed, nearly all as *busy*, and none was wrong or late. The p50 was 21 ms, and the machine was 2.2% idle.
+
+| Phase, mean ms | Typical hits | All hits | The slowest 1% | Failed reads |
+| --- | --- | --- | --- | --- |
+| `generator` | 2.92 | 2.88 | 6 | 3.28 |
+| `admission` | 0.026 | 0.027 | 0.058 | 0.031 |
+| `thread` | 4.03 | 4.21 | 12.4 | 0.004 |
+| `lookup` | 7.14 | 11.2 | 71.2 | 0.19 |
+| `turn` | 0.021 | 0.023 | 0.056 | 0 |
+| `sending` | 1.42 | 1.36 | 2.56 | 0 |
+| `node` | 1.01 | 0.853 | 1.34 | 0.001 |
+| `unnoticed` | 2.45 | 2.86 | 10.1 | 0 |
+| `checking` | 0.205 | 0.392 | 5.61 | 0 |
+| `returning` | 0.051 | 0.051 | 0.13 | 0 |
+| The whole wait | 19.3 | 23.8 | 109 | 3.51 |
+
+| Role | Cores | µs for each read offered | ms queued for a turn | Computing, % | Network, % | Waking, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| Clients | 10.5 | 211 | 3.1 | 45 | 36 | 11 |
+| Nodes | 12.2 | 244 | 0.29 | 48 | 31 | 15 |
+| Meta servers | 4.52 | 90.5 | 0.85 | 44 | 51 | 4 |
+| etcd | 0.64 | 12.8 | 1.2 | 64 | 11 | 16 |
+| The generator | 2.32 | 46.4 | 1.9 | 65 | 1 | 26 |
+
+**Processors are the limit.** The pool takes 558 µs for each read offered, where the bare program took 241 in `fleet --scale 0.1`, and 24 cores allow 480. Over half of the clients', nodes' and meta servers' time is in the kernel.
+The lookup is the longest phase in 87% of the slowest hits. The meta servers handle 148,000 messages in the median second, and 163,000 at most. So the faults add little to them.

@@ -8,13 +8,13 @@ tables:
   kestrel:
     targets:
       - name: "`kestrel`"
-        results: kestrel-e8f6672b.jsonl
+        results: kestrel-5df2003c.jsonl
         figures:
           - [p99 (ms), p99_ms, ≤ 17]
           - [p99 after the kill (ms), fault_p99_ms, ≤ 17]
           - &no_failures [Failed reads, failures, = 0]
-      - name: "`kestrel --hosts 60 --rate 12000`"
-        results: kestrel-peak-0f8670ea.jsonl
+      - name: "`kestrel --hosts 60 --rate 12000 --seconds 30`"
+        results: kestrel-peak-5df2003c.jsonl
         figures:
           - [p99 (ms), p99_ms, ≤ 40]
           - [p99 after the kill (ms), fault_p99_ms, ≤ 50]
@@ -23,9 +23,15 @@ tables:
     title: "`kestrel`"
     columns: &waits {p50 (ms): p50_ms, p99 (ms): p99_ms, Failed reads: failures, Put p50 (ms): put_p50_ms}
     rows:
-      - {name: This build, results: kestrel-e8f6672b.jsonl}
-      - {name: Previous, results: kestrel-a42bcae.jsonl}
+      - {name: This build, results: kestrel-5df2003c.jsonl}
+      - {name: Previous, results: kestrel-af5ea743.jsonl}
       - {name: Baseline, results: kestrel-955996b.jsonl}
+  peak-builds:
+    title: "`kestrel --hosts 60 --rate 12000 --seconds 30`"
+    columns: *waits
+    rows:
+      - {name: This build, results: kestrel-peak-5df2003c.jsonl}
+      - {name: Previous, results: kestrel-peak-af5ea743.jsonl}
 
   full:
     title: "`full --rounds 1`"
@@ -51,6 +57,14 @@ tables:
       - {name: Floor, results: single-81d8c8af.jsonl, system: floor}
       - {name: Redis, results: single-81d8c8af.jsonl, system: redis}
       - {name: Mooncake, results: single-81d8c8af.jsonl, system: mooncake}
+  loopback-builds:
+    title: With `--rounds 1`
+    columns: *costs
+    rows:
+      - {name: "`full`, this build", results: full-5df2003c.jsonl}
+      - {name: Previous, results: full-af5ea743.jsonl}
+      - {name: "`storm`, this build", results: storm-5df2003c.jsonl}
+      - {name: Previous, results: storm-af5ea743.jsonl}
   loopback:
     targets:
       - name: "`full --rounds 1`"
@@ -91,7 +105,7 @@ tables:
           - [Put p50 over the floor's, put_p50_ms / against.floor.put_p50_ms, ≤ 1.5]
           - *no_failures
       - name: "`slice --rate 500`"
-        results: slice-rate500-0f8670ea.jsonl
+        results: slice-rate500-5df2003c.jsonl
         figures:
           - &p99_of_50 [p99 (ms), p99_ms, ≤ 50]
           - [Share of reads that failed, failures / reads, = 0]
@@ -145,11 +159,12 @@ tables:
           - &put_outage [Longest outage of puts (s), put_outage_s, ≤ 3]
           - [Longest repair (s), repair_s, ≤ 15]
       - name: "`heal`"
-        results: heal-97b29f29.jsonl
+        results: heal-5df2003c.jsonl
         figures: &survivors
           - &survivors_failures [Share of survivors' reads that failed, survivor_failures / survivor_reads, < 0.0001]
           - &survivors_second [Their p99 in the worst second (ms), survivor_worst_second_p99_ms, ≤ 50]
-      - {name: "`rack`", results: rack-614e61ac.jsonl, figures: *survivors}
+      - {name: "`heal`", results: heal-97b29f29.jsonl, figures: *survivors}
+      - {name: "`rack`", results: rack-5df2003c.jsonl, figures: *survivors}
       - name: "`outage`"
         results: outage-97b29f29.jsonl
         figures:
@@ -201,7 +216,7 @@ tables:
           - [Hits/s over capacity, goodput_ratio, ≥ 0.9]
           - [Refusals' p99 (ms), busy_p99_ms, ≤ 10]
       - name: "`overload --puts`"
-        results: overload-puts-cf6c2b8b.jsonl
+        results: overload-puts-5df2003c.jsonl
         figures:
           - [Hits/s over capacity at 1× load, by_load.0.goodput_ratio, ≥ 0.9]
           - [The same at 2×, by_load.1.goodput_ratio, ≥ 0.9]
@@ -216,6 +231,7 @@ tables:
           - [Recovery (s), recovery_s, ≤ 2]
           - *none_late
       - name: "`tight`"
+        results: tight-5df2003c.jsonl
         figures:
           - [Share of reads served, goodput_share, ≥ 0.75]
           - *none_late
@@ -228,7 +244,7 @@ tables:
           - [Hits over an ideal LRU's, hit_vs_lru, ≥ 1.3]
           - [p99 of waits over their aims, p99_over_aim, ≤ 1]
       - name: "`chat`, agents"
-        results: chat-agents-614e61ac.jsonl
+        results: chat-agents-5df2003c.jsonl
         figures:
           - [Hits over an ideal LRU's, hit_vs_lru, ≥ 1.8]
           - &aim [p99 of waits over their aims, p99_over_aim, ≤ 1.5]
@@ -284,9 +300,10 @@ tables:
       - {name: 487 hosts, results: 487-hosts-faults-5df2003c.json, figures: *faults}
   fleet:
     targets:
+      - {name: "`fleet --rate 25000`", results: fleet-rate25000-5df2003c.jsonl, figures: *survivors}
       - {name: "`fleet --rate 25000`", results: fleet-rate25000-97b29f29.jsonl, figures: *survivors}
-      - name: "`fleet --seconds 30`"
-        results: fleet-614e61ac.jsonl
+      - name: "`fleet`"
+        results: fleet-5df2003c.jsonl
         figures:
           - *p99_of_50
           - [Share of reads that failed, failures / reads, < 0.001]
@@ -297,12 +314,18 @@ tables:
         figures:
           - [CPU for each read (µs), cpu_us_per_read, ""]
           - [That over the floor's, cpu_us_per_read / against.floor.cpu_us_per_read, ≤ 1.5]
-      - name: "`wide --seconds 30`"
-        results: wide-614e61ac.jsonl
+      - name: "`wide`"
+        results: wide-5df2003c.jsonl
         figures:
           - ["The pool serves, from the first node's launch (s)", serves_s, ≤ 15]
           - [A meta server's cores, cores_per_meta, ≤ 0.1]
           - [Survivors' reads that failed, survivor_failures, = 0]
+  fleet-builds:
+    title: "`fleet --rate 25000`"
+    columns: {Share of reads that failed: failures / reads, p99 (ms): p99_ms, Cores: cores}
+    rows:
+      - {name: This build, results: fleet-rate25000-5df2003c.jsonl}
+      - {name: Previous, results: fleet-rate25000-af5ea743.jsonl}
   many:
     targets:
       - name: "`many`"
