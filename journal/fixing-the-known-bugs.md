@@ -29,7 +29,7 @@ What `217af9ec` stored opened whole, after a stop and after a crash.
 | Three, on `3799917c`, for 35 to 40 minutes | 18. Two were losses with no fault: expired objects evicted live ones, and a rolling restart outgrew a label |
 | Two, on the fixes after it, for about 30 minutes | 10, of which 5 came with a fix and 3 were holes in one. Two were new losses under a quota, and that fix was undone |
 | Seven, on `c08c5657` and the fixes after it | 26, of which ten came with a fix or were widened by one |
-| Three, on `1e617b82`, and four on the fixes after it, for 10 to 45 minutes | [20](outcome.md#the-closing-fixes), of which eight came with those fixes. One fix was undone |
+| Three, on `1e617b82`, and four on the fixes after it, for 10 to 45 minutes | [20](outcome-of-the-bug-fixes.md#the-closing-fixes), of which eight came with those fixes. One fix was undone |
 
 Every tester found something.
 
