@@ -135,7 +135,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Measuring | |
 | --- | --- |
 | [baseline.md](baseline.md) | What later versions are compared with |
-| [outcome.md](outcome.md) | A verdict on each known bug, seed and lead of `217af9ec` |
+| [outcome.md](outcome.md) | Each target since `af5ea743` beside its figure, what each change gained, and what is still broken |
+| [outcome-of-the-bug-fixes.md](outcome-of-the-bug-fixes.md) | A verdict on each known bug, seed and lead of `217af9ec` |
 | [outcome-of-0.2.0.md](outcome-of-0.2.0.md) | Each target of 0.2.0 beside its figure, the open bugs, and what to redesign next |
 | [fixing-the-known-bugs.md](fixing-the-known-bugs.md) | Which bugs of `217af9ec` are fixed, what testers found since, and what has not been tried |
 | [figures-of-5df2003c.md](figures-of-5df2003c.md) | Every run behind the manual's figures, with those that failed |
