@@ -330,6 +330,7 @@ Even quiet machines would probably miss 50 ms in some seconds, for two reasons o
 | 20% or more | 51 | 250 | 8.6% | 4.4% |
 
 So at the same steal a host refuses two to four times as many reads as it did. Its peers were slower too, which may be all of it, but the client's admission has also changed. That is open.
+One suspect is [the rule for slow servers](slow-lookups.md#the-change), which the 487 had and the 192 did not. A host that stalls for 150 ms with lookups at two servers takes them for overloaded, and admits fewer reads for a second. That was read, and not measured.
 
 The meta servers were no longer short: their machines were at most 49% busy, and a server used at most 41% of a core. The median host was 45 to 50% busy, of which its node and its client each had under 4%.
 Measured from outside, the median of the 500 machines used 79% of its processor, and the five busiest were hosts, at 95 to 98%.
