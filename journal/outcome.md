@@ -1,11 +1,82 @@
 # The outcome of the work since `af5ea743`
 
-@SUMMARY
+**On one machine a small fault now stays small. Calls cost about what they did, so 32 cores still cannot carry the full peak, and on separate machines the p99 missed 50 ms in every run.**
+No check of the final code, `5df2003c`, found a wrong byte or an unexplained loss. Rare ways to read a removed object, or to lose one, [remain](#what-is-still-broken).
 
-The work had eight aims, each a section below. [The known issues](../docs/known-issues.md) have every open bug, and [the final checks](final-checks.md) every run on the final code.
+[The known issues](../docs/known-issues.md) have every open bug, and [the final checks](final-checks.md) every run on the final code.
 Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-of-the-bug-fixes.md](outcome-of-the-bug-fixes.md). All testers and reviewers were models.
 
-@TARGETS
+## The targets
+
+[performance.md](../docs/performance.md) and [scaling.md](../docs/scaling.md) have each figure's runs, commit and method. A figure is from `5df2003c`, unless another commit is named.
+
+### No loss, and a lost ledger halts the pool
+
+| Aim | Outcome |
+| --- | --- |
+| An absent holder costs the log only its own keys | [Built](receipts.md), but not for a node that fails together with every meta server |
+| A drive gives up what an LRU would, and writes 1.1 bytes for each saved | [Built](what-a-drive-keeps.md). It wrote 1.10 to 1.20 in a small pool: **missed** |
+| A put evicts nothing unsaved, and a new object outlives an unread one | [Built](puts-wait-for-saves.md). A new object still goes first if all the others are being read |
+| A command that succeeds has done its work | Drains and `init --replace` do. A restart with less memory still moves nothing to other nodes |
+| A server never founds a pool or repairs a log, and `recover` does | [Built](lost-ledger.md) |
+| `src/` is 2,000 lines shorter for that | About 900: **missed.** With everything else it grew by 10,800 |
+| 150,000 new seeds show no loss or wrong answer | [None did](seeds.md), but **only @SEEDS ran** on the final code. A few failed other checks |
+
+### A small fault stays small
+
+| Scenario | Target | Measured | |
+| --- | --- | --- | --- |
+@SMALL
+
+### The cost of a call
+
+| Scenario | Target | Measured | |
+| --- | --- | --- | --- |
+@COST
+
+[The read's profile](lean-reads.md#what-stands-in-the-way) and [the put's](cheap-puts.md#what-stands-in-the-way) say what stands in the way. Our time in the kernel alone equals the floor's whole time.
+**Not tried:** shortest first on a link, larger chunks for relays, timing every interface, and 30 million objects.
+
+### Real size
+
+| Aim | Target | Measured, in one run of `97b29f29` unless said | |
+| --- | --- | --- | --- |
+| `slice` with TLS | No failure, 50 ms, 1.5 times the CPU of tokens | 22% fail, and 3.1 times, on cores whose [cipher alone exceeds the target](tls-records.md#the-roofline) | **missed** |
+| A new node | Within 1.2 times a warm one | 0.63 to 1.202, in six earlier runs | Just missed |
+| `slice` | 1.25 times the floor's CPU; 1.5 times its put | 1.81; 1.78. It was not profiled | **missed** |
+| `kestrel` with bf16; at 60 hosts | 14 ms; 28 | 12.8; 22.6 | met in 1 run |
+| `full` with bf16 | 0.45 of Redis's and Mooncake's CPU | 0.68 and 0.74, at `81d8c8af` | **missed** |
+| The GPU's path | Timed | No GPU could be had | **not measured** |
+
+### Features, Kubernetes and the documents
+
+| Aim | Outcome |
+| --- | --- |
+| vLLM 0.32 to 0.36, reasons for misses, `plan`, pins, prefetching, erasing, routing, `resize` and a C header | All are built and in the manual. [A newcomer](by-the-manual.md) used most of them with vLLM 0.32. Keeping and finding a prompt work only for vLLM |
+| CI in 25 minutes | [32](ci.md), from 44: **missed** |
+| A rollout goes on past dead hosts, and never takes the pool | [Built](rollouts.md), and run under real controllers. No real kubelet has run it |
+| A README of about 1,200 words, sorted known issues, a split manual | Done. [A reviewer](review-of-the-last-changes.md) found three bugs that had been renamed limits, and they are bugs again |
+| The worst rooms | [The store is split, and etcd has one HTTP client](rebuilding-the-worst-rooms.md). `owner_links` is not split, and four words still have two meanings |
+
+### The final checks
+
+| Check | Outcome |
+| --- | --- |
+| An independent record of calls under faults | [No wrong answer or unexplained loss](final-checks.md). On the code before, it found two losses in `resize`, which are fixed |
+| The audit passes | 174 of 177 scenarios do: **missed** |
+| What `af5ea743` and `217af9ec` stored | Opens whole, after a stop and after a crash |
+| The models | Passed at `97b29f29`. The one that then changed passed 65,000 seeds |
+| `make fuzz` | Passed at `97b29f29`, with a million inputs for each of its 17 targets. It was not repeated |
+| The planted bugs | [@PLANTED](planted-bugs.md#on-5df2003c) |
+| [Separate machines](six-hundred-machines.md) hold 50 ms through the faults | **No.** 79 ms on 192 hosts at `97b29f29`, and 250 on 487, where a bare echo took 38 and 53. The checker failed every run on late calls. 600 could not be had |
+
+## What is still broken
+
+- **A removed object can be read again** after a running node is cloned, an old ledger is used again, or in three narrow cases around a rollback or a recovery.
+- **Objects are lost** by a node that fails together with every meta server and stays away, by a restart with less memory, and by a copy of a disk. A pin can be lost if all its holders crash.
+- **A takeover among millions of objects** still [refuses reads in its first second](slow-heirs.md), and stalls puts for longer than 3 s.
+- **A shortage of processors** fails more reads than it must, and makes calls late. On starved machines the final code may refuse more than `cf6c2b8b` did, which [is not settled](six-hundred-machines.md).
+- **Puts of a crashed node's keys wait 11 s,** which [times some out](chats-timed-out-puts.md). That is the price of a new run's proving nothing.
 
 ## What each change gained by itself
 
@@ -33,4 +104,5 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 | [A drive keeps what an LRU would](what-a-drive-keeps.md) | Bytes written for each saved, on the agents' trace | 1.61 to 1.76 | 1.10 to 1.20 | Busy |
 | [Puts wait for saves](puts-wait-for-saves.md) | Objects evicted unsaved beside slow flushes | 450 | 0 | Busy, one run |
 | [Routing by the pool](engines-prompts.md#what-routing-gains) | The first token's p90, ms | 783 to 874 | 345 to 463 | Busy |
-@MORE
+| [Three fixes for a slow heir](slow-heirs.md) | Failed reads of 108,000, in a takeover among 3 million objects | 1,306 to 9,803 | 454 to 929 | Busy |
+| Of those, only the shared map; only the pacer; only the packing | The same | | 1,903 to 4,374; 1,011 to 2,505; 13,729 to 21,144 | Busy |
