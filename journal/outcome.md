@@ -8,7 +8,7 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 
 ## The targets
 
-[performance.md](../docs/performance.md) and [scaling.md](../docs/scaling.md) have each figure's runs, commit and method. A figure is from `5df2003c`, unless another commit is named.
+[performance.md](../docs/performance.md) and [scaling.md](../docs/scaling.md) have each figure's runs, commit and method. The time did not allow them all on one commit. A figure is from `5df2003c`, unless another commit is named.
 
 ### No loss, and a lost ledger halts the pool
 
@@ -20,19 +20,33 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 | A command that succeeds has done its work | Drains and `init --replace` do. A restart with less memory still moves nothing to other nodes |
 | A server never founds a pool or repairs a log, and `recover` does | [Built](lost-ledger.md) |
 | `src/` is 2,000 lines shorter for that | About 900: **missed.** With everything else it grew by 10,800 |
-| 150,000 new seeds show no loss or wrong answer | [None did](seeds.md), but **only @SEEDS ran** on the final code. A few failed other checks |
+| 150,000 new seeds show no loss or wrong answer | [None did](seeds.md), but **only 80,000 ran** on the final code. A few failed other checks |
 
 ### A small fault stays small
 
 | Scenario | Target | Measured | |
 | --- | --- | --- | --- |
-@SMALL
+| `fleet --rate 25000` | Under 0.01% of survivors' reads fail, and 50 ms in every second | 0, 0.14% and 0; 20, 250 and 20 ms. The host starved the second run. `af5ea743` failed 21 to 24% of all reads, and `97b29f29` met both in three runs | **missed** in the worst run |
+| `heal` | The same | 0; 17 ms. `97b29f29` had the same in three runs | met in 1 run |
+| `wide` | Serves in 15 s, and no survivor's read fails | 14.2 s; 0 | met in 1 run |
+| `rack` | As `fleet` | 1 of 479,825; 58 ms | **missed** |
+| `starved` | 55% served, none late, recovery in 2 s | 36%, 32 late and 19.5 s, at `81d8c8af`, on a starved host | **missed** |
+| `tight` | 75%, and none late | 95% and 99%, where the machine is barely short | met in 2 runs |
+| `overload --puts` | 0.9 of capacity, and none late | 0.99 to 1.27 | met in 1 run |
+| `slice --rate 500` | 0.9 of the most hits, and none late | 45% fail, and 5,852 are late, on a starved host | **missed** |
 
 ### The cost of a call
 
 | Scenario | Target | Measured | |
 | --- | --- | --- | --- |
-@COST
+| `fleet` | Under 0.1% fail, 50 ms, 24 cores | 8.2%, where it was 70 to 84; the deadline; 29.6 | **missed** |
+| `fleet --scale 0.1` | 1.5 times the floor's CPU | 2.63, at `97b29f29` | **missed** |
+| `storm` | 0.85 of the floor's rate; 0.48 of Redis's CPU | 0.72 to 0.75; 0.52 to 0.55, at `97b29f29` | **missed** |
+| `many` | Under 0.01% fail; 100,000 puts/s; 1 KB | 51%; 30,590; 1,968 bytes, in a shorter run of `614e61ac` | **missed** |
+| `kestrel` | 17 ms | 17.6, 18.2 and 18.1. `af5ea743` had 18.0 to 18.6, and the baseline 250 | **missed** |
+| At 60 hosts | 40 ms | 50 to 53, where `af5ea743` had 52 to 54. **It refused 19 to 55 reads, and that had 0 to 2** | **missed** |
+| `crowd`; its bystanders; `mixed` | 4; 5; 5 | 4.75; 5.7; 6.0, at `97b29f29` | **missed** |
+| `chat` on the agents' trace | 1.5 times its aim | 4.2 | **missed** |
 
 [The read's profile](lean-reads.md#what-stands-in-the-way) and [the put's](cheap-puts.md#what-stands-in-the-way) say what stands in the way. Our time in the kernel alone equals the floor's whole time.
 **Not tried:** shortest first on a link, larger chunks for relays, timing every interface, and 30 million objects.
@@ -67,7 +81,7 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 | What `af5ea743` and `217af9ec` stored | Opens whole, after a stop and after a crash |
 | The models | Passed at `97b29f29`. The one that then changed passed 65,000 seeds |
 | `make fuzz` | Passed at `97b29f29`, with a million inputs for each of its 17 targets. It was not repeated |
-| The planted bugs | [@PLANTED](planted-bugs.md#on-5df2003c) |
+| The planted bugs | [Of 244, 227 were caught, 10 missed, 2 did not compile, and 5 did not finish. Four of those 17 are mended](planted-bugs.md#on-5df2003c) |
 | [Separate machines](six-hundred-machines.md) hold 50 ms through the faults | **No.** 79 ms on 192 hosts at `97b29f29`, and 250 on 487, where a bare echo took 38 and 53. The checker failed every run on late calls. 600 could not be had |
 
 ## What is still broken
@@ -75,7 +89,7 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 - **A removed object can be read again** after a running node is cloned, an old ledger is used again, or in three narrow cases around a rollback or a recovery.
 - **Objects are lost** by a node that fails together with every meta server and stays away, by a restart with less memory, and by a copy of a disk. A pin can be lost if all its holders crash.
 - **A takeover among millions of objects** still [refuses reads in its first second](slow-heirs.md), and stalls puts for longer than 3 s.
-- **A shortage of processors** fails more reads than it must, and makes calls late. On starved machines the final code may refuse more than `cf6c2b8b` did, which [is not settled](six-hundred-machines.md).
+- **A shortage of processors** fails more reads than it must, and makes calls late. The final code refuses more reads than `af5ea743` in `kestrel` at 60 hosts, and perhaps [on starved machines](six-hundred-machines.md). Neither was traced.
 - **Puts of a crashed node's keys wait 11 s,** which [times some out](chats-timed-out-puts.md). That is the price of a new run's proving nothing.
 
 ## What each change gained by itself

@@ -56,3 +56,28 @@ No check was changed, and later fixes reshuffled the seeds. That was a mistake: 
 Most of a bug's time went on stories that pass: 71 s for the first seed of all 735. Compiling one file takes about 9 s, and `-O0` saved only a fifth of that.
 So `catchers.json` names each bug's last catcher, which runs first. If that passes, everything runs as before, now spread over the jobs.
 Three bugs in common headers still took 13 minutes together.
+
+## On `5df2003c`
+
+The whole list had not run since `af5ea743`, and `make test-planted` no longer built: its trees lacked the examples, and two headers of the fuzzers that unit tests include. It then ran for 50 minutes beside other work, and was stopped.
+Without a bug every test passed. Of 244 bugs, 227 were caught, and 5 had no verdict when it was stopped. These are the others:
+
+| Bug | Verdict | Now |
+| --- | --- | --- |
+| Held replicas count against a quota | Missed | Dropped. With holds gone, its text means the same as the product's |
+| Epochs that have left the history go by their numbers | Missed | `AnEpochThatHasLeftTheHistoryIsKnownByItsTermAndNotByItsNumber` catches it |
+| A member that starts from its disk counts as known before its inventory | Missed | `SoIsOneThatStartsJustBeforeItsEarlierRunLapses` catches it, with 9 of its 12 seeds |
+| A slab passes to another namespace with its old memory | Did not compile | Refitted, and caught by its old test |
+| A residue taken from the sent bytes | Did not compile | **Open** |
+| A node that only another server heard counts as long silent | Missed | **Open** |
+| What yields is taken for unread | Missed | **Open** |
+| A successor counts before its predecessor has ceased to | Missed | **Open** |
+| A drain at a new address succeeds while its node misses a drive | Missed | **Open** |
+| Nodes get the mark of an entry that a server lacks | Missed | **Open** |
+| The end of an earlier attachment's inventory stands for the next | Missed | **Open** |
+| A clear has no tombstone after its pass | Missed | **Open** |
+
+For the open ones, we did not find out whether the rule has become needless, or has lost its test. So `make test-planted` fails.
+
+The new story's node starts 7.5 s after its crash, behind a link with 0.9 s of delay. That time was found by trying: at 7 s the bug passes too, and from 8 s the product gives misses, which we take for the node's reporting only after its earlier run has lapsed.
+The older story had stopped catching the bug, probably since an earlier run is now awaited for its whole lease.

@@ -298,3 +298,6 @@ Before the fixes of that hour landed, 400 seeds ran from 55000000, 1,500 from 63
 
 **A run can depend on the heap's layout.** Two of those 200 took another course with the mend, and each first differed in the time of a handover. For 25700191 an unused field in the simulator was enough.
 `ShardSet::HandOverUnwanted` keeps its heirs in a map by their addresses in memory, which is the likely cause. Any order is right, and one build replays exactly. It was found after the source had frozen, and should go by the members' ids.
+
+The runs at `5df2003c` then went on to 80,000 seeds, of the same kinds in the same shares. One more failed. In 73003781 the pool did not serve a minute after its last fault.
+Three of its seven nodes and a meta server had died for good, and the other servers had all restarted. `status` named the dead server as awaited, and nobody ran `forget`. Whether that wait was needed was not traced.
