@@ -20,7 +20,7 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 | A command that succeeds has done its work | Drains and `init --replace` do. A restart with less memory still moves nothing to other nodes |
 | A server never founds a pool or repairs a log, and `recover` does | [Built](lost-ledger.md) |
 | `src/` is 2,000 lines shorter for that | About 900: **missed.** With everything else it grew by 10,800 |
-| 150,000 new seeds show no loss or wrong answer | [None did](seeds.md), but **only 80,000 ran** on the final code. A few failed other checks |
+| 150,000 new seeds show no loss or wrong answer | [None did](seeds.md), but **only 86,000 ran** on the final code. A few failed other checks |
 
 ### A small fault stays small
 
@@ -81,7 +81,7 @@ Earlier outcomes are in [outcome-of-0.2.0.md](outcome-of-0.2.0.md) and [outcome-
 | What `af5ea743` and `217af9ec` stored | Opens whole, after a stop and after a crash |
 | The models | Passed at `97b29f29`. The one that then changed passed 65,000 seeds |
 | `make fuzz` | Passed at `97b29f29`, with a million inputs for each of its 17 targets. It was not repeated |
-| The planted bugs | [Of 244, 227 were caught, 10 missed, 2 did not compile, and 5 did not finish. Four of those 17 are mended](planted-bugs.md#on-5df2003c) |
+| The planted bugs | [Of 244, 227 were caught, 11 missed, 3 did not compile, and 3 did not finish. Three have since been caught, and one dropped](planted-bugs.md#on-5df2003c) |
 | [Separate machines](six-hundred-machines.md) hold 50 ms through the faults | **No.** 79 ms on 192 hosts at `97b29f29`, and 250 on 487, where a bare echo took 38 and 53. The checker failed every run on late calls. 600 could not be had |
 
 ## What is still broken

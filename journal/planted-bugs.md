@@ -60,7 +60,7 @@ Three bugs in common headers still took 13 minutes together.
 ## On `5df2003c`
 
 The whole list had not run since `af5ea743`, and `make test-planted` no longer built: its trees lacked the examples, and two headers of the fuzzers that unit tests include. It then ran for 50 minutes beside other work, and was stopped.
-Without a bug every test passed. Of 244 bugs, 227 were caught, and 5 had no verdict when it was stopped. These are the others:
+Without a bug every test passed. Of 244 bugs, 227 were caught, and 3 had no verdict when it was stopped. These are the others:
 
 | Bug | Verdict | Now |
 | --- | --- | --- |
@@ -69,6 +69,8 @@ Without a bug every test passed. Of 244 bugs, 227 were caught, and 5 had no verd
 | A member that starts from its disk counts as known before its inventory | Missed | `SoIsOneThatStartsJustBeforeItsEarlierRunLapses` catches it, with 9 of its 12 seeds |
 | A slab passes to another namespace with its old memory | Did not compile | Refitted, and caught by its old test |
 | A residue taken from the sent bytes | Did not compile | **Open** |
+| Polls go on past the outage limit | Did not compile | **Open** |
+| A disk that fails to open gives misses at once | Missed | **Open** |
 | A node that only another server heard counts as long silent | Missed | **Open** |
 | What yields is taken for unread | Missed | **Open** |
 | A successor counts before its predecessor has ceased to | Missed | **Open** |

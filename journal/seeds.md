@@ -268,7 +268,7 @@ Each was only read in its narration. None was run on the earlier design, where t
 
 ## The last runs of the round
 
-The aim was 150,000 new seeds. **Only 70,300 are counted here,** since they shared 32 cores with compilers. None gave wrong bytes, revived a version or lost an object. One miss gave a wrong reason, and six other seeds failed a check.
+The aim was 150,000 new seeds. **Only 110,000 ran, of which the table has the first 70,300,** since they shared 32 cores with compilers. None gave wrong bytes, revived a version or lost an object. One miss gave a wrong reason, and six other seeds failed a check.
 
 | Kind | First seed at `97b29f29` | Seeds | Failed | First seed at `5df2003c` | Seeds | Failed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -299,5 +299,5 @@ Before the fixes of that hour landed, 400 seeds ran from 55000000, 1,500 from 63
 **A run can depend on the heap's layout.** Two of those 200 took another course with the mend, and each first differed in the time of a handover. For 25700191 an unused field in the simulator was enough.
 `ShardSet::HandOverUnwanted` keeps its heirs in a map by their addresses in memory, which is the likely cause. Any order is right, and one build replays exactly. It was found after the source had frozen, and should go by the members' ids.
 
-The runs at `5df2003c` then went on to 80,000 seeds, of the same kinds in the same shares. One more failed. In 73003781 the pool did not serve a minute after its last fault.
-Three of its seven nodes and a meta server had died for good, and the other servers had all restarted. `status` named the dead server as awaited, and nobody ran `forget`. Whether that wait was needed was not traced.
+The runs at `5df2003c` then went on to 86,000 seeds, of the same kinds. One more failed. In 73003781 the pool did not serve a minute after its last fault.
+Three of its seven nodes and a meta server had died for good, and the other servers had all restarted. `status` named the dead server as awaited, and nobody ran `forget`. By [the guarantees](../docs/guarantees.md#when-changes-wait-for-the-dead) that wait takes over three quarters of the nodes, so this may be a bug. It was not traced.
