@@ -216,3 +216,6 @@ Precompiling only the libraries' headers took a story from 15.7 s to 12.9, and `
 
 One run of `6a4caab1`, with 97% of its compilations cached, took **32:24**, so the aim of 25 is still missed. Its rounds took 10:24, 11:42 and 10:18. The first now ends with the stories under ASan, at 132 core-minutes.
 The run before it failed `test_up_resumes_a_pool_that_has_crashed[sqlite]` under TSan, since one of the stopped pool's ports was in use. Another test's pool may have drawn it meanwhile. That was not proved, and nothing was changed for it.
+
+One run of `12ec3369`, with 97% of its compilations cached, took 34:05, and failed one test. The test of DeepSeek-V4 needs AMX, and skips itself elsewhere.
+Since `d506e846` a hit's matches include the index of checkpoints, and the test's script took that for a part of the state. It now passes over it, and its assertions are unchanged.

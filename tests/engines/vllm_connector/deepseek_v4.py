@@ -101,6 +101,8 @@ def main(folder: str, address: str) -> None:
         answers = {"whole": answer()}
     with rangewell.connect(address) as pool:
         for layout, match in load.call_args.args[1].matches.items() if load.called else ():
+            if layout.dtype == "checkpoints":  # It says where state was saved, and holds none.
+                continue
             key = match.pieces[-1].key
             data, attributes = bytes(pool.read(key)), pool.stat(key).attributes
             assert pool.remove(key) and pool.put(key, bytes(len(data)), attributes=attributes)
