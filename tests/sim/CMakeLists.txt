@@ -21,6 +21,7 @@ endif()
 
 file(GLOB_RECURSE stories CONFIGURE_DEPENDS stories/*.cc)
 add_executable(sim_stories ${stories} one_thread.cc)
+target_include_directories(sim_stories PRIVATE ..)
 target_link_libraries(sim_stories sim GTest::gtest_main)
 
 # In shards, since under a sanitizer they take over an hour of one core.

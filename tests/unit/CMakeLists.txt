@@ -1,6 +1,6 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(unit_tests ${sources})
-target_include_directories(unit_tests PRIVATE .)
+target_include_directories(unit_tests PRIVATE . ..)
 # permissions_test reads the description of the messages, which needs the whole of protobuf.
 target_link_libraries(unit_tests PRIVATE protobuf::libprotobuf)
 set_property(SOURCE wire/permissions_test.cc PROPERTY COMPILE_DEFINITIONS

@@ -26,7 +26,7 @@ void Story::Begin(PoolShape shape) {
 }
 
 void Story::TearDown() {
-  if (!sim) return;  // The story of a known issue has checked its violation, and ended the simulation.
+  if (!sim) return;
   Heal();
   for (auto* group : {&sim->nodes(), &sim->metas(), &sim->clients()}) {
     for (Program& program : *group) {
@@ -40,6 +40,13 @@ void Story::TearDown() {
   sim->AwaitCalls();
   CheckRecovery(*sim, sizes);
   EXPECT_EQ(sim->violations().first(), "");
+}
+
+void Story::KnownViolation(std::string_view words) {
+  const std::string first = sim->violations().first();
+  KNOWN_ISSUE(first.empty());
+  EXPECT_TRUE(first.empty() || first.find(words) != std::string::npos) << first;
+  sim.reset();
 }
 
 const Call& Story::Put(const std::string& key, uint32_t replicas) {

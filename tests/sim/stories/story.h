@@ -9,6 +9,7 @@
 
 #include <optional>
 
+#include "known/harm.h"
 #include "simulation.h"
 #include "stored_views.h"
 
@@ -22,6 +23,9 @@ class Story : public testing::TestWithParam<int> {
   void Begin(PoolShape shape = {});
   // Heals everything, and checks that the pool recovers.
   void TearDown() override;
+  // KNOWN_ISSUE for a promise that the checks watch: their first violation must have these words. Time passes
+  // no further than a violation, so this ends the story.
+  void KnownViolation(std::string_view words);
 
   // These return when the call has ended.
   const Call& Put(const std::string& key, uint32_t replicas = 0);

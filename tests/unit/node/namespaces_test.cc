@@ -137,7 +137,6 @@ TEST_F(NamespacesTest, ALonePutOfMostOfTheNodeIsStillTaken) {
   EXPECT_LT(Of("small").replicas, 100U);
 }
 
-// A known issue.
 TEST_F(NamespacesTest, ANewObjectStillGoesFirstIfAllOthersAreBeingRead) {
   const std::vector<Version> hot = Put("ours", kRoomFor - 1);
   for (int i = 0; i < 5; ++i) Read(hot);

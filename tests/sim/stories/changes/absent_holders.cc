@@ -134,7 +134,7 @@ TEST_P(Story, AnEvictedObjectIsAMissThoughOneNodeCannotReachItsOwner) {
   EXPECT_TRUE(Put("k").yes);
 }
 
-// A known issue. When it is fixed this fails, and should then expect a miss.
+// A known issue.
 TEST_P(Story, AnEvictedObjectIsStillNoMissIfEveryServerMissesSomeNode) {
   Begin({.nodes = 3, .node_memory = 10 * kSize});
   Put("k", /*replicas=*/1);
@@ -147,7 +147,7 @@ TEST_P(Story, AnEvictedObjectIsStillNoMissIfEveryServerMissesSomeNode) {
     Put(std::to_string(i), /*replicas=*/1);
   }
   sim->RunFor(30s);
-  EXPECT_NE(Read("k").status.code(), Code::kMiss);
+  KNOWN_ISSUE(Read("k").status.code() == Code::kMiss);
 }
 
 // As when the link between two racks fails, while the ledger and the client reach both.

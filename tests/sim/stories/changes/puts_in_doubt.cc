@@ -141,7 +141,8 @@ TEST_P(Story, APutThatADeadOwnerHadDecidedStillGivesUpIfAHolderDiesToo) {
   sim->network().ResetConnections(Owner("k").id(), 100);
   sim->Kill(Owner("k"), /*lose_power=*/true);
   Restart(*NodesWith("k", kPrepared).at(0));
-  EXPECT_CODE(sim->Await(put), kUnavailable);
+  KNOWN_ISSUE(sim->Await(put).ok());
+  EXPECT_CODE(put, kUnavailable);
   EXPECT_LT(put.end - put.start, 30s);
   EXPECT_TRUE(Put("k").yes);
 }

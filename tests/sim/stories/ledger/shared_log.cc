@@ -181,13 +181,14 @@ TEST_P(SharedLog, ForgettingANodeEndsItsReceipts) {
   sim->Kill(*sleeper);
 }
 
-// A limit. Every server that knew the sleeper's keys has died with it, so any change may be of one of them.
+// A known issue. Every server that knew the sleeper's keys has died with it, so any change may be of one of
+// them.
 TEST_P(SharedLog, ButOtherKeysStillCostANodeThatWentTogetherWithEveryServer) {
   BeginWithASleeper();
-  EXPECT_FALSE(OutlastsCallsOf([](client::Engine& engine, int i, const auto& done) {
+  KNOWN_ISSUE(OutlastsCallsOf([](client::Engine& engine, int i, const auto& done) {
     engine.RemoveAsync(std::to_string(i), 30s, [done](const auto& result) { done(result.ok()); });
   }));
-  sim.reset();  // The checks object.
+  KnownViolation("dropped the last sound replica of k");
 }
 
 // They are more than a shard works on at once.

@@ -476,8 +476,9 @@ TEST_P(Unproved, AForkIsStillMissedOnceTheHistoryHasOverflowed) {
   ASSERT_TRUE(Remove("k").ok());
   TakeOver(1040);
   sim->Resume(*sleeper);
-  EXPECT_TRUE(sim->RunUntil([&] { return Served(version); }));
-  sim.reset();
+  KNOWN_ISSUE(!sim->RunUntil([&] { return Served(version); }));
+  Read("k", 0, 15s);
+  KnownViolation("stale read");
 }
 
 // The others' marks agree, just as if nothing had happened while they were away. Only the operator knows.

@@ -1,4 +1,4 @@
-// What a cut link still costs, though it should not. Each of these asserts a known issue.
+// What a cut link must not cost.
 #include "stories/story.h"
 
 namespace rangewell::sim {
