@@ -35,7 +35,9 @@ const char* Fates::Known::ToString() const {
 wire::Fate Fates::Judge(const Entry& entry) const {
   if (catalog_.HasExpired(entry)) return wire::EXPIRED;
   if (entry.phase == Entry::kRetiring) return wire::REMOVED;
-  if (!entry.described) return entry.Count(Copy::kAway) > 0 ? wire::NODE_LOST : wire::FATE_UNKNOWN;
+  // A mirror passes an unfinished put on without its replica set.
+  if (!entry.described || (entry.unfinished && entry.replica_set.empty()))
+    return entry.Count(Copy::kAway) > 0 ? wire::NODE_LOST : wire::FATE_UNKNOWN;
   if (entry.replica_set.empty()) return wire::EVICTED;
   // A replica that is only missing from an inventory may also have gone for an earlier owner's remove.
   const auto failed = [&](Incarnation member) {
