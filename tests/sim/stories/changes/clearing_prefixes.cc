@@ -126,5 +126,36 @@ TEST_P(ClearingPrefixes, ThoseThatReceiptsCannotTellApartAreRefusedBeforeTheyFil
   EXPECT_EQ(Clear("users/kept/").cleared, 1);
 }
 
+// A known issue.
+TEST_P(ClearingPrefixes, OneTenantsStillGetAnothersRefused) {
+  Begin({.nodes = 1, .replicas = 1, .shards = 1});
+  client::Engine& other = *sim->StartTenant("other", nullptr).client;
+  std::optional<bool> ok;
+  const auto done = [&](const auto& result) { ok = result.ok(); };
+  const auto succeeded = [&] {
+    Until([&] { return ok.has_value(); });
+    return std::exchange(ok, std::nullopt) == true;
+  };
+  other.PutAsync("users/0/a", {std::as_bytes(std::span("state"))}, {}, done);
+  ASSERT_TRUE(succeeded());
+  Put("users/0/a");
+  sim->AddNode();
+  sim->AwaitServing();
+  MakeAbsent(sim->nodes()[0]);
+  sim->RunFor(5s);
+  RestartMetas();
+  sim->RunFor(15s);
+
+  sim->ledger().space = {.quota = 8 * kKiB};
+  other.ClearPrefixAsync("users/1/", {30s}, done);
+  EXPECT_TRUE(succeeded());
+  for (int i = 0; Clear("users/" + std::to_string(i) + "/").ok(); ++i) ASSERT_LT(i, 100);
+  other.ClearPrefixAsync("users/2/", {30s}, done);
+  KNOWN_ISSUE(succeeded());
+  sim->ledger().space = {};
+  other.ClearAsync({30s}, done);
+  EXPECT_TRUE(succeeded());
+}
+
 }  // namespace
 }  // namespace rangewell::sim

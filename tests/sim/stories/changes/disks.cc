@@ -1329,6 +1329,56 @@ TEST_P(Disks, ADrainAlsoFailsAtANewAddressIfItsNodeMissesOne) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+// A known issue. The drives of the node that is down may be the one that it misses.
+TEST_P(Disks, OneThatWasNeverThereStillFailsADrainWhileAnotherNodeIsDown) {
+  BeginWithOneCopy();
+  Program& added = sim->AddNode();
+  sim->Kill(added);
+  added.missing_drives = 1;
+  sim->Start(added);
+  sim->RunFor(kCheckpointed);
+  sim->Kill(*holder);
+  sim->RunFor(kCheckpointed);
+  KNOWN_ISSUE(Drain(added).ok());
+  sim->Start(*holder);
+  ExpectServed(*holder);
+  EXPECT_TRUE(Drain(added).ok());
+}
+
+// A known issue. To the pool it looks like a new host's node, beside a host that is down.
+TEST_P(Disks, ADrainStillLeavesOneBehindIfItsNodeHasStartedTwiceAtANewAddress) {
+  BeginWithOneCopy();
+  Program& moved = LeaveOutAtANewAddress(/*missing=*/0, /*blank=*/1);
+  sim->RunFor(kCheckpointed);
+  Restart(moved);
+  sim->RunFor(kCheckpointed);
+  KNOWN_ISSUE(!Drain(moved).ok());
+}
+
+// A known issue. With the later seeds, which are the control, it stays away.
+TEST_P(Disks, OneThatIsBackDuringAHaltStillMakesItsNodesMemoryUnproved) {
+  BeginWithOneCopy();
+  LeaveOut();
+  sim->RunFor(kCheckpointed);
+  ASSERT_TRUE(Put("in memory", /*replicas=*/3).yes);
+  ChangeOtherKeys();
+  sim->ReplaceLedger({});
+  Until([&] { return sim->on_call().IsNeeded(); });
+  const bool back = GetParam() <= 2;
+  if (!back) backup.clear();
+  SwapDisks(*holder, backup);
+  sim->Resume(*holder);
+  sim->RunFor(2s);
+  RecoverAndDrop();
+  AwaitLease(*holder);
+  const bool kept = holder->Holds(Latest("in memory").version);
+  if (back) {
+    KNOWN_ISSUE(kept);
+  } else {
+    EXPECT_TRUE(kept);
+  }
+}
+
 // It has made a new file in that one's place, or is given no drive at all.
 TEST_P(Disks, SoItDoesThereIfItsNodeMissesNone) {
   BeginWithOneCopy();
