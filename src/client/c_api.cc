@@ -1,3 +1,6 @@
+#include <array>
+
+#include "base/limits.h"
 #include "rangewell/client.h"
 #include "rangewell/rangewell.h"
 
@@ -12,10 +15,11 @@ namespace {
 static_assert(RANGEWELL_OK == static_cast<int>(Code::kOk) &&
               RANGEWELL_INVALID == static_cast<int>(Code::kInvalid));
 
-thread_local std::string last_error;
+// It has no destructor, since exit handlers and those of a thread's keys run after that, and may make calls.
+thread_local std::array<char, 2 * kKiB> last_error = {};
 
 rangewell_code Report(const Status& status) {
-  last_error = status.message();
+  last_error[status.message().copy(last_error.data(), last_error.size() - 1)] = '\0';
   return static_cast<rangewell_code>(status.code());
 }
 
@@ -38,7 +42,7 @@ Duration Millis(uint64_t count) {
 
 extern "C" {
 
-const char* rangewell_error(void) { return last_error.c_str(); }
+const char* rangewell_error(void) { return last_error.data(); }
 
 rangewell_code rangewell_connect(const char* address, const char* name_space, const char* token,
                                  const char* tls_ca_file, uint32_t timeout_ms, rangewell_pool** pool) {
@@ -70,6 +74,9 @@ rangewell_code rangewell_read(rangewell_pool* pool, const char* key, size_t key_
                               size_t range_count, void* into, size_t into_size, uint32_t timeout_ms) {
   if (pool == nullptr || Missing(key, key_size) || Missing(ranges, range_count) || Missing(into, into_size))
     return RefuseNull();
+  if (range_count > kMaxRangesPerRead)
+    return Report(
+        Status(Code::kInvalid, "a read has at most " + std::to_string(kMaxRangesPerRead) + " ranges"));
   std::vector<ObjectRead> objects(1);
   ObjectRead& object = objects.front();
   object.key = std::string_view(key, key_size);

@@ -18,6 +18,7 @@
 #include "client/runtime/refusals.h"
 #include "io/fork_guard.h"
 #include "io/host_limits.h"
+#include "io/interruptions.h"
 #include "io/loop_threads.h"
 
 namespace rangewell {
@@ -57,6 +58,8 @@ Status CannotStart(const std::exception& error) {
 // Starts an asynchronous call by giving `start` its callback, and returns the result.
 template <typename T, typename Start>
 T Await(Start start) {
+  pthread_testcancel();
+  const io::CancellationDeferred deferred;  // The call writes to this stack, and to the caller's buffers.
   sem_t ready;  // Not a mutex, for which the thread that ends calls might have to wait.
   sem_init(&ready, 0, 0);
   std::optional<T> result;
@@ -123,8 +126,9 @@ struct Client::Impl {
   static Result<std::shared_ptr<Impl>> Start(PoolAddress address, const ClientOptions& options);
   Status Reach(Deadline deadline, LatestObstacle& obstacle);
 
-  // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
-  bool abandoned() const { return process != getpid() || io::FrozenForExit(); }
+  // In a forked child, during the exit, or under a callback that exits, some of its threads will never end.
+  // It is then never destroyed.
+  bool abandoned() const { return process != getpid() || io::FrozenForExit() || closed_by_own_thread; }
 
   Status CheckRunning() const {
     if (process != getpid())
@@ -151,6 +155,7 @@ struct Client::Impl {
 
   const pid_t process = getpid();
   std::atomic<bool> closed = false;
+  std::atomic<bool> closed_by_own_thread = false;
   client::Refusals refusals;
   access::KeyWatcher keys;
   io::LoopThreads threads;
@@ -161,6 +166,7 @@ struct Client::Impl {
 Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(PoolAddress address, const ClientOptions& options) {
   const auto destroy = [](Impl* impl) {
     if (impl->abandoned()) return;
+    const io::CancellationDeferred deferred;
     impl->Stop();  // Unguarded, since they may be waiting for a fork.
     const io::ForkGuard guard;
     delete impl;
@@ -208,13 +214,20 @@ Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
   if (impl_->abandoned()) return;
+  const io::CancellationDeferred deferred;
+  // A callback may call exit(), which destroys the program's global clients.
+  impl_->closed_by_own_thread = impl_->threads.IncludesThisThread() || impl_->timer.IncludesThisThread();
   impl_->Stop();
+  if (impl_->abandoned()) return;
+  impl_->engine.IgnoreStops();
   const io::ForkGuard guard;
   impl_->closed = true;
   impl_->refusals.Run([this] { impl_->engine.EndCalls(); });
 }
 
 Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
+  pthread_testcancel();
+  const io::CancellationDeferred deferred;
   auto pool = ParsePoolAddress(address);
   if (!pool.ok()) return pool.status();
   if (Status status = CheckNamespace(options.name_space); !status.ok()) return status;
@@ -236,6 +249,7 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   auto outcome = attempt.get_future();
   std::thread thread;
   try {
+    const io::SignalsBlocked blocked;  // It starts the client's threads.
     thread = std::thread(std::move(attempt));
   } catch (const std::system_error& error) {
     return CannotStart(error);
@@ -306,6 +320,7 @@ void Client::OpenViewAsync(std::string_view key, const std::vector<Range>& range
     if (view.ok()) {
       // The client's own pin is released first, and the client when the deleter goes.
       view->pin = {new std::shared_ptr<void>(std::move(view->pin)), [impl](std::shared_ptr<void>* pin) {
+                     const io::CancellationDeferred deferred;
                      if (impl->process == getpid()) delete pin;
                    }};
     }

@@ -48,8 +48,9 @@ void LaunchChange(Context& context, Time deadline, std::type_identity_t<T> timed
   const auto call = NewCall<T>(deadline, std::move(timed_out),
                                [on_stop, done = std::move(done)](T answer) { done(std::move(answer)); });
   Launch(context, call, *context.io_threads.front(), [&] { return make(call); });
-  on_stop->emplace(stop, [begun = std::weak_ptr(call)] {
-    if (const auto running = begun.lock()) running->Revoke();
+  on_stop->emplace(stop, [begun = std::weak_ptr(call), stops = context.stops] {
+    const std::shared_ptr<StopGate> gate = stops;  // Ending the call destroys this callback.
+    if (const auto running = begun.lock()) gate->Admit([&] { running->Revoke(); });
   });
 }
 
@@ -105,6 +106,8 @@ Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::v
                                          credentials, shared_memory)) {}
 
 Engine::~Engine() { EndCalls(); }
+
+void Engine::IgnoreStops() { context_->stops->Close(); }
 
 void Engine::EndCalls() {
   for (auto& io_thread : context_->io_threads) io_thread->DropFetches();

@@ -30,6 +30,9 @@ class Engine {
          uint64_t pool_id = 0);
   ~Engine();
 
+  // From now on a request to stop a call does nothing. It waits for those that other threads are making, and
+  // comes before EndCalls wherever there are such threads.
+  void IgnoreStops();
   // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are
   // released, which must be before it is destroyed.
   void EndCalls();

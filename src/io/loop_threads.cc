@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "io/epoll_loop.h"
 #include "io/fork_guard.h"
 
@@ -46,8 +48,13 @@ void LoopThreads::Start(void (*prepare)()) {
 
 void LoopThreads::Stop() {
   for (auto& loop : loops_) loop->Stop();
-  for (auto& thread : threads_) thread.join();
+  for (auto& thread : threads_)
+    thread.get_id() == std::this_thread::get_id() ? thread.detach() : thread.join();
   threads_.clear();
+}
+
+bool LoopThreads::IncludesThisThread() const {
+  return std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
 }
 
 void AskForShortTimeSlices() {

@@ -27,7 +27,9 @@ class LoopThreads {
   std::vector<Loop*> loops() const;
   // Each thread first runs `prepare`, if that is given.
   void Start(void (*prepare)() = nullptr);
-  void Stop();  // Waits for the threads. Callbacks that have not run by then never do.
+  // Waits for the threads, other than the calling one. Callbacks that have not run by then never do.
+  void Stop();
+  bool IncludesThisThread() const;
 
  private:
   std::string name_;

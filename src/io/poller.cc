@@ -6,6 +6,8 @@
 #include <array>
 #include <system_error>
 
+#include "io/interruptions.h"
+
 namespace rangewell::io {
 namespace {
 
@@ -56,7 +58,10 @@ Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)), bell_(eventfd(0, EFD_CL
   }
 }
 
-void Poller::Interrupt() { eventfd_write(bell_.number(), 1); }
+void Poller::Interrupt() {
+  const CancellationDeferred deferred;  // A program's thread comes here in the middle of starting a call.
+  eventfd_write(bell_.number(), 1);
+}
 
 // No callback runs here, so every socket that the kernel names is still there.
 void Poller::Wait(Duration longest) {

@@ -12,6 +12,7 @@
 #include "client/runtime/call_table.h"
 #include "client/runtime/io_thread.h"
 #include "client/runtime/open_views.h"
+#include "client/runtime/stop_gate.h"
 #include "client/runtime/tallies.h"
 #include "transfer/schedule/dispatcher.h"
 
@@ -52,6 +53,7 @@ struct Context {
   Tallies tallies;
   Admission admission;
   CallTable calls;
+  const std::shared_ptr<StopGate> stops = std::make_shared<StopGate>();
   transfer::Dispatcher dispatcher;
   std::unique_ptr<transport::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<IoThread>> io_threads;
