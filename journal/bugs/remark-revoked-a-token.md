@@ -41,3 +41,13 @@ The tester's script writes both at once, so its second half still reports that. 
 
 **The tests.** `test_a_remark_revokes_nothing`, `test_a_remark_that_could_be_a_revocation_is_refused` and `test_a_revocation_holds_though_it_is_appended_to_an_open_line` failed before.
 They replace the expected failure, and the nine lines of `test_a_revocation_holds_however_it_is_typed` that had `revoke` in a remark.
+
+## In doubt, revoke
+
+What was left above is a leak: an operator who believed a token revoked was wrong until someone read the log. So the second option of the table is now taken.
+A running server that refuses a file takes every `revoke NAME` in it, wherever on its line. The rule about where an append began is deleted, since this covers it. It also covers a revocation that is stuck to a secret or a `pool` line.
+
+**The cost.** `# do not revoke a` locks `a` out, with an error in each server's log, until the remark is reworded. The manual already forbade such a remark.
+The tester's script counts that as harm too, with `# do_not_revoke one`, so its first half now fails and its second passes. No rule can satisfy both: that line is also `# do_not_` with a revocation appended. An exception for `_` would pass the script, and lose that revocation.
+
+**The test.** `test_a_remark_that_could_be_a_revocation_is_one_until_it_is_reworded` replaces `test_a_remark_revokes_nothing`, which asserted the opposite.

@@ -93,8 +93,7 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     lock.unlock();
     std::map<std::string, std::string> contents = ContentsOfFiles(sources);
     std::optional<io::ForkGuard> guard;  // Before the lock, since whoever stops this thread may hold one.
-    std::map<std::string, std::string> earlier = std::exchange(seen, contents);
-    const bool changed = earlier != contents;
+    const bool changed = std::exchange(seen, contents) != contents;
     if (changed || usable != kBothUsable) guard.emplace();
     lock.lock();
     shared->reading = false;
@@ -107,13 +106,7 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     const Status status = keys.ok() ? tls.status() : keys.status();
     Keys next = keys.ok() ? std::move(*keys) : *credentials.keys();
     // A slip on another line must not keep a token valid.
-    if (!keys.ok() && next.secrets) {
-      const std::string_view text = contents[sources.secrets.file];
-      next.secrets->AddRevocationsOf(text);
-      // Nor must a missing last newline: what has been appended begins a line.
-      const std::string_view known = earlier[sources.secrets.file];
-      if (text.starts_with(known)) next.secrets->AddRevocationsOf(text.substr(known.size()));
-    }
+    if (!keys.ok() && next.secrets) next.secrets->AddPossibleRevocationsOf(contents[sources.secrets.file]);
     next.tls = tls.ok() ? tls->tls : credentials.keys()->tls;
     const std::pair before = std::exchange(usable, {keys.ok(), tls.ok()});
     const bool news = changed || usable != before;

@@ -41,14 +41,19 @@ std::optional<std::vector<std::string>> Revocations(const std::string& line) {
   return names;
 }
 
+// What the line would revoke if it began at `from`, or anywhere after that.
+std::set<std::string> PossibleRevocations(const std::string& line, size_t from) {
+  std::set<std::string> all;
+  for (size_t at = from; at < line.size(); ++at) {
+    if (const auto names = Revocations(line.substr(at))) all.insert(names->begin(), names->end());
+  }
+  return all;
+}
+
 // `# do not revoke a` is also what appending `revoke a` makes of a last line `# do not `.
 bool RemarkCouldBeARevocation(const std::string& line) {
   const auto begins_as_name = [](const std::string& name) { return IsName(name.substr(0, 1)); };
-  for (size_t at = line.find('#'); at < line.size(); ++at) {
-    const auto names = Revocations(line.substr(at));
-    if (names && std::ranges::any_of(*names, begins_as_name)) return true;
-  }
-  return false;
+  return std::ranges::any_of(PossibleRevocations(line, line.find('#')), begins_as_name);
 }
 
 }  // namespace
@@ -63,10 +68,12 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
           Code::kInvalid,
           fmt::format(
               "line {} has `revoke` in a remark, as it would if a revocation had been appended to it: "
-              "give a revocation a line of its own, or reword or delete the remark",
+              "give a revocation a line of its own, or reword or delete the remark. Until then, servers "
+              "that are running take it for a revocation",
               number));
     }
     if (const auto names = Revocations(line)) {
+      parsed.revoked_.insert(names->begin(), names->end());
       if (!names->empty() && std::ranges::all_of(*names, IsName)) continue;
       return Status(Code::kInvalid, fmt::format("line {} must give only the names of tokens after `revoke`, "
                                                 "and any remark after a #",
@@ -98,7 +105,6 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
   }
   if (parsed.secrets_.empty())
     return Status(Code::kInvalid, "it holds no secret; `rangewell secret` makes one");
-  parsed.AddRevocationsOf(text);
   for (const Secret& secret : parsed.secrets_) {
     if (parsed.revoked_.contains(secret.text))
       return Status(Code::kInvalid, "`revoke` names a secret; to end a secret's tokens, delete its line");
@@ -106,10 +112,9 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
   return parsed;
 }
 
-void Secrets::AddRevocationsOf(std::string_view text) {
-  for (const std::string& line : LinesOf(std::string(text))) {
-    if (const auto names = Revocations(Unwrapped(line))) revoked_.insert(names->begin(), names->end());
-  }
+void Secrets::AddPossibleRevocationsOf(std::string_view text) {
+  for (const std::string& line : LinesOf(std::string(text)))
+    revoked_.merge(PossibleRevocations(Unwrapped(line), 0));
 }
 
 Result<Token> Secrets::Issue(std::string name, Right right, std::vector<std::string> name_spaces) const {

@@ -20,8 +20,9 @@ class Secrets {
 
   uint64_t pool_id() const { return pool_id_; }  // 0 if no line names one.
 
-  // Takes the revocations of a `text` that may be unusable in every other way.
-  void AddRevocationsOf(std::string_view text);
+  // For a `text` that Parse refuses. It takes whatever may have been meant as a revocation, wherever on a
+  // line that begins: one may have been appended where a newline was missing.
+  void AddPossibleRevocationsOf(std::string_view text);
 
   Result<Token> Issue(std::string name, Right right, std::vector<std::string> name_spaces) const;
   Token IssueForServer() const;

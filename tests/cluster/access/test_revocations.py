@@ -57,14 +57,24 @@ REMARKS = [
 ]
 
 
-def test_a_remark_revokes_nothing(start_pool: Callable[..., LocalPool]) -> None:
+def test_a_remark_that_could_be_a_revocation_is_one_until_it_is_reworded(
+    start_pool: Callable[..., LocalPool],
+) -> None:
     cluster = start_pool(secure=True, nodes=1, metas=1, replicas=1)
-    revoked, kept = (make_token(cluster, "read", "chat", name=name) for name in ("a", "lost"))
     secret = cluster.directory / "secret"
-    replace(secret, secret.read_text(), *REMARKS, "revoke a")
-    eventually(lambda: is_denied(cluster, revoked), despite=TRANSIENT)
+    text = secret.read_text().strip()
+    lines = [
+        remark.replace("lost", f"lost{number}")
+        for number, remark in enumerate([*REMARKS, text + "revoke lost"])
+    ]
+    doubted = [make_token(cluster, "read", "chat", name=f"lost{number}") for number in range(len(lines))]
+    kept = make_token(cluster, "read", "chat", name="kept")
+    replace(secret, text, "# kept is in use", *lines)
+    eventually(lambda: all(is_denied(cluster, token) for token in doubted), despite=TRANSIENT)
     assert not is_denied(cluster, kept)
     eventually(lambda: all("has `revoke` in a remark" in log for log in logs(cluster).values()))
+    replace(secret, text)
+    eventually(lambda: not any(is_denied(cluster, token) for token in doubted), despite=TRANSIENT)
 
 
 @pytest.mark.parametrize("remark", REMARKS)
