@@ -1,5 +1,6 @@
 // rangewell._native: starts calls on the C++ client. rangewell/_native.pyi has the signatures.
 
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/pair.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
@@ -14,6 +15,7 @@
 #include "coding.h"
 #include "connection.h"
 #include "io/fork_guard.h"
+#include "io/tcp/socket_owner.h"
 #include "views.h"
 
 namespace rangewell::python {
@@ -36,6 +38,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
 
   module.attr("MAX_KEYS") = kMaxKeysPerCall;
   module.def("variable", &FromEnvironment);
+  module.def("user_at_other_end", &io::UserAtOtherEnd);
   module.def("check_pool", [](const std::string& address, const std::string& name_space) {
     for (const Status& status : {ParsePoolAddress(address).status(), CheckNamespace(name_space)}) {
       if (!status.ok()) Raise(status);

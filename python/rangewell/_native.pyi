@@ -185,5 +185,8 @@ MAX_KEYS: int
 def variable(name: str, /) -> str:
     """Its value in the environment, without blanks or quotes around it."""
 
+def user_at_other_end(socket: int, /) -> int | None:
+    """Whose process has the other end of a TCP connection within this host. None if nobody's does."""
+
 def check_pool(address: str, namespace: str, /) -> None:
     """Raises the ValueError that connecting would, if either is malformed."""

@@ -160,13 +160,16 @@ bool MayCreate(const access::Grant& grant, const auto& object) {
   return grant.AllowsCreating(object.key(), VersionOf(object.version()));
 }
 
-Right RightFor(const ObjectCall& call) {
-  if (call.kind() == ObjectCall::EXPLAIN || call.kind() == ObjectCall::PREFETCH) return Right::kRead;
-  return call.kind() == ObjectCall::PIN ? Right::kWrite : Right::kAdmin;
-}
-
 bool AdministersAll(const access::Grant& grant, const Message&) {
   return grant.Allows(Right::kAdmin, access::kEveryNamespace);
+}
+
+bool MayCallAboutObject(const access::Grant& grant, const Message& message) {
+  const ObjectCall& call = message.object_call();
+  if (call.kind() == ObjectCall::EXPLAIN || call.kind() == ObjectCall::PREFETCH)
+    return MayRead(grant, call.key());
+  // The others are steps of a resize.
+  return call.kind() == ObjectCall::PIN ? MayWrite(grant, call.key()) : AdministersAll(grant, message);
 }
 
 // For a message that names no key or version, or that needs a right which is not bound to namespaces.
@@ -208,8 +211,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kList:
       RW_RULE(Right::kRead, kList, MayRead(grant, message.list().prefix()))
     case Message::kObjectCall:
-      RW_RULE(Right::kRead, kObjectCall,
-              grant.Allows(RightFor(message.object_call()), message.object_call().key()))
+      RW_RULE(Right::kRead, kObjectCall, MayCallAboutObject(grant, message))
     case Message::kAck:
     case Message::kListSlabs:
       RW_RULE(Right::kRead, {}, Unscoped(grant, message))
@@ -247,8 +249,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kAdmin, kResize, AdministersAll(grant, message))
     case Message::kForget:
       RW_RULE(Right::kAdmin, kForget, Unscoped(grant, message))
-    case Message::kRollCall:
-      RW_RULE(Right::kAdmin, {}, Unscoped(grant, message))
+    case Message::kRollCall:  // Its answer has every namespace's quota, and it can halt the pool.
+      RW_RULE(Right::kAdmin, {}, AdministersAll(grant, message))
     case Message::kNodeRoll:
       RW_RULE(Right::kServer, kNodeRoll, Unscoped(grant, message))
     case Message::kNodeHeartbeat:
@@ -301,12 +303,14 @@ Status Denial(Message::BodyCase type) {
   if (type == Message::kObjectCall)
     return {Code::kDenied, "the token must name that namespace, and needs `--allow write` to pin"};
   if (type == Message::kResize) return {Code::kDenied, "a resize needs a token from `--allow admin '*'`"};
+  if (type == Message::kRollCall)
+    return {Code::kDenied, "a recovery needs the secret, or a token from `--allow admin '*'`"};
   const Rule* rule = RuleFor(type);
   const Right right = rule != nullptr ? rule->right : Right::kServer;
   return {Code::kDenied, std::string("the token does not allow its holder to ") +
                              (right <= Right::kRead    ? "read in that namespace"
                               : right == Right::kWrite ? "write in that namespace"
-                              : right == Right::kAdmin ? "drain a node, forget a process or recover the pool"
+                              : right == Right::kAdmin ? "drain a node or forget a process"
                                                        : "act as a node or a meta server")};
 }
 

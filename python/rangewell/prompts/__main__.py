@@ -4,7 +4,6 @@ It has no token of its own. If the pool has a secret, each caller sends one, as 
 """
 
 import argparse
-import ipaddress
 import logging
 import os
 import socket
@@ -24,10 +23,10 @@ def main() -> int:
     parser.add_argument("--timeout", type=float, default=2.0, metavar="SECONDS", help="for a match (2)")
     parser.add_argument("--tls-cert", metavar="FILE", help="serve HTTPS with this certificate")
     parser.add_argument("--tls-key", metavar="FILE")
-    # It lets other hosts use a pool that has no secret. It is off because they could then erase any salt that
-    # they know, and learn who has sent which prompt. Turn it on where the pool itself is --insecure. See
-    # journal/engines-prompts.md.
-    parser.add_argument("--insecure", action="store_true", help="beyond loopback too, ask for no token")
+    # It lets other users and hosts use a pool that has no secret. It is off because they could then erase any
+    # salt that they know, and learn who has sent which prompt. Turn it on where the pool itself is
+    # --insecure. See journal/engines-prompts.md.
+    parser.add_argument("--insecure", action="store_true", help="ask other users and hosts for no token")
     flags = parser.parse_args()
     if not 0 < flags.timeout <= 3600:
         parser.error("--timeout must be over 0, and at most 3600")
@@ -53,12 +52,7 @@ def main() -> int:
         os.environ.pop(name, None)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     host, port = listener.getsockname()[:2]
-    callers = Callers(
-        pool,
-        flags.namespace,
-        flags.timeout,
-        tokenless=flags.insecure or ipaddress.ip_address(host).is_loopback,
-    )
+    callers = Callers(pool, flags.namespace, flags.timeout, insecure=flags.insecure)
     url = f"{'https' if tls else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
     print(f"Serving the prompts of the namespace {flags.namespace} at {url}", flush=True)
     web.run_app(application(callers), sock=listener, ssl_context=tls, access_log=None, print=None)

@@ -6,6 +6,7 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import functools
+import os
 from collections.abc import AsyncIterator
 
 import rangewell
@@ -38,16 +39,22 @@ class Caller:
 class Callers:
     """For one event loop."""
 
-    def __init__(self, pool: str, namespace: str, timeout: float, *, tokenless: bool) -> None:
-        """`tokenless` says whether a caller without a token is passed on to the pool."""
+    def __init__(self, pool: str, namespace: str, timeout: float, *, insecure: bool) -> None:
+        """The pool takes a caller without a token for this user. So unless `insecure`, it must be."""
         self._dial = functools.partial(rangewell.connect, pool, namespace, threads=1, timeout=timeout)
         self._timeout = timeout
-        self._tokenless = tokenless
+        self._insecure = insecure
         self._known: collections.OrderedDict[str, Caller] = collections.OrderedDict()  # Oldest use first.
         self._connecting: dict[str, asyncio.Task[Caller]] = {}
 
     @contextlib.asynccontextmanager
-    async def admitted(self, token: str) -> AsyncIterator[Caller]:
+    async def admitted(self, token: str, user: int | None) -> AsyncIterator[Caller]:
+        """`user` is None for a caller on another host."""
+        if not (token or self._insecure or user == os.geteuid()):
+            raise Unauthorized(
+                "send one of the pool's tokens, as `Authorization: Bearer TOKEN`. Without one, the service "
+                "admits only its own user on its own host, unless it has --insecure"
+            )
         caller = self._known.get(token) or await self._newcomer(token)
         if caller.under_way >= MAX_CALLS:
             raise rangewell.Busy(f"this token already has {MAX_CALLS} calls under way")
@@ -64,8 +71,6 @@ class Callers:
             self._known.popitem()[1].close()
 
     async def _newcomer(self, token: str) -> Caller:
-        if not (token or self._tokenless):
-            raise Unauthorized("send one of the pool's tokens, as `Authorization: Bearer TOKEN`")
         if token not in self._connecting:
             if len(self._connecting) >= _MAX_CONNECTING:
                 raise rangewell.Busy("too many new tokens are being tried")

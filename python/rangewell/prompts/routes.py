@@ -7,6 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 import rangewell
+from rangewell import _native
 from rangewell.prompts import bodies
 from rangewell.prompts.callers import Callers, Unauthorized
 from rangewell.prompts.calls import Answer, Calls, UnknownModel
@@ -33,7 +34,8 @@ def application(callers: Callers) -> web.Application:
             return call(calls, bodies.parse(data, required, optional) if required else bodies.Body())
 
         async def handle(request: web.Request) -> web.Response:
-            async with callers.admitted(_token_of(request)) as caller:  # So a stranger's body is never read.
+            # First, so that a stranger's body is never read.
+            async with callers.admitted(_token_of(request), _user_of(request)) as caller:
                 data = await asyncio.wait_for(request.read(), _BODY_TIMEOUT)
                 loop = asyncio.get_running_loop()
                 answer = await loop.run_in_executor(caller.threads, parse_and_call, caller.calls, data)
@@ -66,6 +68,11 @@ def _token_of(request: web.Request) -> str:
     if scheme.lower() != "bearer" or not token.isascii():
         raise Unauthorized("send one of the pool's tokens, as `Authorization: Bearer TOKEN`")
     return token.strip()
+
+
+def _user_of(request: web.Request) -> int | None:
+    socket = request.get_extra_info("socket")
+    return _native.user_at_other_end(socket.fileno()) if socket else None
 
 
 @web.middleware

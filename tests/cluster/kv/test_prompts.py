@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import http.server
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -15,7 +16,7 @@ import pytest
 
 import prompt_service
 import rangewell
-from local_pool import PATIENCE, LocalPool, contents, eventually, free_address, run_program
+from local_pool import PATIENCE, LocalPool, contents, eventually, free_address, run_program, run_python
 from prompt_service import Service
 from rangewell import kv
 from rangewell.kv import directory
@@ -176,15 +177,45 @@ def test_a_caller_may_do_what_its_own_token_allows(start_pool) -> None:
         assert match(pool, TOKENS, "alice").tokens == 0
 
 
-def test_a_token_has_only_so_many_calls_and_beyond_loopback_one_is_needed(shared_pool: LocalPool) -> None:
-    async def crowd(tokenless: bool) -> None:
-        admitting = callers.Callers(shared_pool.address, "default", PATIENCE, tokenless=tokenless)
+CALL_AS_ANOTHER = """
+import encodings.idna, http.client, os, sys
+os.setuid(65534)
+for name in "models", "match", "pin", "prefetch", "erase":
+    service = http.client.HTTPConnection(sys.argv[1].removeprefix("http://"))
+    body = '{"cache_salt": "alice"' + (', "model": "chat", "token_ids": []' if name != "erase" else "") + "}"
+    method = "GET" if name == "models" else "POST"
+    service.request(method, f"/v1/{name}", body, {"Authorization": sys.argv[2]})
+    print(service.getresponse().status)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+def test_without_a_secret_another_user_is_served_only_on_purpose(
+    shared_pool: LocalPool, namespace: str, pool: rangewell.Pool, service: Service, tmp_path: Path
+) -> None:
+    def statuses(asked: Service, token: str = "") -> set[str]:
+        return set(run_python(CALL_AS_ANOTHER, asked.url, f"Bearer {token}").split())
+
+    save(pool, TOKENS, "alice")
+    (tmp_path / "secret").write_text("s" * 40)
+    self_made = run_program("token", "*", "--allow=admin", "--secret-file", tmp_path / "secret").stdout
+    assert service.ask("match", **PROMPT, cache_salt="alice")["tokens"] == 160
+    for token in "", '""', "forged", self_made.decode().strip():
+        assert statuses(service, token) == {"401"}, token
+    assert match(pool, TOKENS, "alice").tokens == 160
+    with prompt_service.prompts(shared_pool.address, f"--namespace={namespace}", "--insecure") as shared:
+        assert statuses(shared) == {"200"}
+
+
+def test_a_token_has_only_so_many_calls_and_from_another_host_one_is_needed(shared_pool: LocalPool) -> None:
+    async def crowd(insecure: bool) -> None:
+        admitting = callers.Callers(shared_pool.address, "default", PATIENCE, insecure=insecure)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(admitting.close)
             for _ in range(callers.MAX_CALLS):
-                await stack.enter_async_context(admitting.admitted(""))
+                await stack.enter_async_context(admitting.admitted("", None))
             with pytest.raises(rangewell.Busy, match="calls under way"):
-                await stack.enter_async_context(admitting.admitted(""))
+                await stack.enter_async_context(admitting.admitted("", None))
 
     asyncio.run(crowd(True))
     with pytest.raises(callers.Unauthorized):

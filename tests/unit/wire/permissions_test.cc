@@ -45,8 +45,9 @@ TEST(Permissions, EveryFieldOfEveryRequestHasALimit) {
   }
 }
 
-Answer Check(const std::string& frame, access::Right right = access::Right::kRead) {
-  const access::Grant grant(right, {"a"});
+Answer Check(const std::string& frame, access::Right right = access::Right::kRead,
+             const std::string& name_space = "a") {
+  const access::Grant grant(right, {name_space});
   Request request;
   CheckHead(frame.substr(0, kFrameHeadBytes), frame.size(), grant, request);
   if (!request.refused()) CheckAndParse(frame, grant, request);
@@ -87,6 +88,21 @@ TEST(Permissions, EveryOneOfSomeSmallWritesIsAuthorisedAndLimited) {
   EXPECT_EQ(check(2, "b/k", "a/k", 1), DENIED);
   EXPECT_EQ(check(2, "a/k", "b/k", 1), DENIED);
   EXPECT_EQ(check(2, "a/k", "a/k", 1, access::Right::kRead), DENIED);
+}
+
+TEST(Permissions, OnlyTheAdminOfEveryNamespaceRecoversOrResizes) {
+  std::vector<Message> messages(4);
+  messages[0].mutable_roll_call()->set_fence(1);
+  messages[1].mutable_resize();
+  messages[2].mutable_object_call()->set_kind(ObjectCall::MOVE);
+  messages[3].mutable_object_call()->set_kind(ObjectCall::SHED);
+  for (Message& message : messages) {
+    message.set_id(7);
+    if (message.has_object_call()) message.mutable_object_call()->set_key("a/k");
+    EXPECT_EQ(Check(message.SerializeAsString(), access::Right::kAdmin), DENIED);
+    EXPECT_EQ(Check(message.SerializeAsString(), access::Right::kWrite, "*"), DENIED);
+    EXPECT_EQ(Check(message.SerializeAsString(), access::Right::kAdmin, "*"), OK);
+  }
 }
 
 TEST(Permissions, ASecondBodyCannotRideBehindAnAllowedOne) {
