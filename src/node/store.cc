@@ -294,6 +294,10 @@ bool Store::MustStay(const Replica& replica) const {
 
 void Store::EnterPolicy(Replica& replica, Time now) {
   policy_->Add(replica, now);
+  ShowToEviction(replica);
+}
+
+void Store::ShowToEviction(Replica& replica) {
   if (disk_ && disk_->tier().Open(replica)) back_in_memory_.Add(replica);
   namespaces_.SetEvictable(replica, true);
 }
@@ -307,8 +311,12 @@ void Store::ReturnToPolicy(Replica& replica) {
 }
 
 void Store::LeavePolicy(Replica& replica) {
-  if (!InPolicy(replica)) return;
   spares_->Remove(replica);
+  HideFromEviction(replica);
+}
+
+void Store::HideFromEviction(Replica& replica) {
+  if (!InPolicy(replica)) return;
   policy_->Remove(replica);
   back_in_memory_.Remove(replica);
   namespaces_.SetEvictable(replica, false);

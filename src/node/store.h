@@ -281,7 +281,9 @@ class Store {
   static bool InPolicy(const Replica& replica);
   void EnterPolicy(Replica& replica, Time now);
   void ReturnToPolicy(Replica& replica);
-  void LeavePolicy(Replica& replica);
+  void LeavePolicy(Replica& replica);     // It is then no spare.
+  void ShowToEviction(Replica& replica);  // Once the policy has it.
+  void HideFromEviction(Replica& replica);
   void EnterMemory(Replica& replica, Time now);
   ObjectRef LeaveMemory(Replica& replica);
   bool MustStay(const Replica& replica) const;

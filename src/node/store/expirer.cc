@@ -1,5 +1,7 @@
 #include "node/store/expirer.h"
 
+#include "node/store/pinning.h"
+
 namespace rangewell::node {
 namespace {
 
@@ -55,6 +57,7 @@ bool Store::Expirer::HasExpired(const Version& version, Time now) {
 }
 
 Time Store::Expirer::SweepExpired(size_t most) {
+  const Time next_pin = store_.pinning().EndExpired();
   const auto relays = relays_.List();
   std::vector<Relay*> expired_relays;
   std::vector<ObjectRef> expired;  // Freed after the lock is released.
@@ -82,6 +85,7 @@ Time Store::Expirer::SweepExpired(size_t most) {
   lock.lock();
   leases_.SetSweepOverdueAt(next_expiry_ - expiries_.longest_doubt() + kOverdueAfter);
   // Only the news is paced. What has expired would otherwise take the room of what has not.
+  next = std::min(next, next_pin);
   if (next <= now) hooks_.on_earlier_expiry();
   return expired_.empty() ? next : kLongAgo;
 }

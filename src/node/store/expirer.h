@@ -15,7 +15,7 @@ class Store::Expirer {
 
   // These three are for the thread that sets the leases and publishes replicas. A sweep follows SetClocks. It
   // drops the relays and a batch of the replicas that have expired, and gives TakeLosses up to `most` of
-  // those that have gone so. It says when there is more to do, or kNever.
+  // those that have gone so. It ends pins too. It says when there is more to do, or kNever.
   void SetClocks(std::span<const uint32_t> shards, const ClockReading& reading);
   Time SweepExpired(size_t most);
   void ExpectRelay(std::string_view key, uint64_t expires_ms);  // Before it is opened.

@@ -1,6 +1,7 @@
 #include "node/store/pinning.h"
 
 #include "node/store/disk.h"
+#include "node/store/spare_offers.h"
 
 namespace rangewell::node {
 namespace {
@@ -52,7 +53,9 @@ Keeping Store::Pinning::PinFor(const Version& version, Duration span, std::optio
 
 void Store::Pinning::AddClientPin(Replica& replica, Time until) {
   if (until <= hooks_.now()) return;
-  store_.LeavePolicy(replica);
+  if (until < client_pins_.next_end()) hooks_.on_earlier_expiry();
+  if (InPolicy(replica)) store_.spares().EndOffer(replica);
+  store_.HideFromEviction(replica);
   if (replica.outgoing) disk_->tier().Recall(replica);
   client_pins_.Add(replica, until, CostOfPin(replica));
 }
@@ -60,7 +63,16 @@ void Store::Pinning::AddClientPin(Replica& replica, Time until) {
 void Store::Pinning::EndClientPin(Replica& replica) {
   if (!replica.client_pinned) return;
   client_pins_.Remove(replica);
-  if (InPolicy(replica)) store_.EnterPolicy(replica, hooks_.now());
+  if (!InPolicy(replica)) return;
+  store_.policy_->Restore(replica, hooks_.now());
+  store_.ShowToEviction(replica);
+  store_.spares().EndOffer(replica);
+}
+
+Time Store::Pinning::EndExpired() {
+  std::lock_guard lock(mutex_);
+  EndClientPins();
+  return client_pins_.next_end();
 }
 
 // Those whose time has come, and any that would keep a put of so many pages out.

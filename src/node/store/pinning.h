@@ -1,7 +1,7 @@
 // How a Store keeps what clients have pinned. See journal/pins.md.
 //
-// A pinned replica is taken out of the eviction policy, so nothing that makes room ever comes upon it, and it
-// is no spare. Its pin is a time on this node's clock, which each copy of it is given.
+// A pinned replica is taken out of the eviction policy, so nothing that makes room ever comes upon it. That
+// is all: a spare stays one. Its pin is a time on this node's clock, which each copy of it is given.
 #pragma once
 
 #include "node/store.h"
@@ -17,6 +17,8 @@ class Store::Pinning {
   // limits. Without one, none applies.
   Keeping PinFor(const Version& version, Duration span, std::optional<uint64_t> budget);
   Time PinnedUntil(const Replica& visited) const { return client_pins_.Until(visited); }
+  // Ends some of the pins whose time has come, and says when the next one's does.
+  Time EndExpired();
 
   // The rest are for the store and its other parts, which hold its lock.
   void AddClientPin(Replica& replica, Time until);

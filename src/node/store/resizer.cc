@@ -38,8 +38,8 @@ Result<uint64_t> Store::Resizer::StepTowards(uint64_t memory, Evicted* evicted) 
     FollowArena();
     return 0;
   }
-  if (std::lock_guard lock(mutex_);
-      store_.pinning().EndClientPins(), store_.pinning().cost() > memory / 4 * 3) {
+  if (store_.pinning().EndExpired() <= hooks_.now()) return 0;
+  if (std::lock_guard lock(mutex_); store_.pinning().cost() > memory / 4 * 3) {
     return Status(Code::kBusy,
                   fmt::format("clients have pinned {} bytes on it, which may be three quarters of "
                               "its memory at most: end some pins, or drain it",

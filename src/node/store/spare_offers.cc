@@ -2,6 +2,7 @@
 
 #include "node/store/disk.h"
 #include "node/store/room_maker.h"
+#include "node/store/use_reports.h"
 
 namespace rangewell::node {
 namespace {
@@ -19,13 +20,15 @@ bool Store::SpareOffers::WillKeep(const Spare& spare) {
   std::lock_guard lock(mutex_);
   const Replica* replica = store_.FindPublished(spare.version);
   if (store_.draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
+  // The asker may be cut off from the news of the reads.
+  if (replica->keeper != 0 || replica->BeingRead(hooks_.now(), store_.uses().heard_until())) return false;
   if (replica->client_pinned && replica->memory != nullptr)
     return leases_.Cover(replica->key_hash(), hooks_.now());
   const storage::DiskRef copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
   const bool next_victim = InPolicy(*replica) ? room_left + policy_->PagesAhead(*replica) < relays_.reserve()
                                               : !copy || storage::DiskTier::IsNearItsEnd(*copy, 32);
   if (copy && !disk_->tier().IsSound(copy->log, hooks_.now())) return false;
-  return replica->keeper == 0 && !next_victim && leases_.Cover(replica->key_hash(), hooks_.now());
+  return !next_victim && leases_.Cover(replica->key_hash(), hooks_.now());
 }
 
 bool Store::SpareOffers::IsInTouch(const Version& version) {
@@ -47,7 +50,7 @@ bool Store::SpareOffers::MakeSpare(const Version& version, const std::string& ke
   std::lock_guard lock(mutex_);
   Replica* replica = store_.FindPublished(version);
   // One that has left memory, or is about to, has nothing more to give.
-  if (replica != nullptr && InPolicy(*replica)) spares_.Make(*replica, keeper);
+  if (replica != nullptr && replica->memory != nullptr && !replica->outgoing) spares_.Make(*replica, keeper);
   return replica != nullptr;
 }
 

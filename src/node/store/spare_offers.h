@@ -55,6 +55,8 @@ class Store::SpareOffers {
   enum class Step { kNone, kDone, kUnfinished };  // The last is as in EvictionPolicy::Choice.
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
   void Remove(Replica& replica) { spares_.Keep(replica); }  // It is leaving the policy.
+  // It is about to be pinned, or no longer is. The policy has it, and learns whether it is a spare.
+  void EndOffer(Replica& replica) { spares_.EndOffer(replica); }
   uint64_t sheds() const { return sheds_; }
   // These are as in storage::Spares.
   bool Offer(Replica& replica, const Arrival& room_for) { return spares_.Offer(replica, room_for); }

@@ -45,7 +45,7 @@ uint64_t ClientPins::BytesOf(uint64_t mark) const {
 }
 
 std::optional<Version> ClientPins::NextEnded(Time now) const {
-  if (by_end_.empty() || now < by_end_.begin()->first) return std::nullopt;
+  if (now < next_end()) return std::nullopt;
   return by_end_.begin()->second;
 }
 

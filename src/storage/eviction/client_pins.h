@@ -22,6 +22,7 @@ class ClientPins {
   uint64_t CostTo(uint64_t mark) const;
   uint64_t BytesOf(uint64_t mark) const;
 
+  Time next_end() const { return by_end_.empty() ? kNever : by_end_.begin()->first; }
   std::optional<Version> NextEnded(Time now) const;
   // One of the namespace that has pinned the most.
   std::optional<Version> OfLargest() const;

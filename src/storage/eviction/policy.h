@@ -56,6 +56,8 @@ class EvictionPolicy {
   // The replica has become readable. If it is a copy from another node, its last use may be before `now`.
   virtual void Add(Replica& replica, Time now) = 0;
   virtual void Remove(Replica& replica) = 0;
+  // It was removed for a pin, which has ended. So it is nothing new to the node.
+  virtual void Restore(Replica& replica, Time now) { Add(replica, now); }
   // It has been read, here or at another copy.
   virtual void Read(Replica& replica, Time now) = 0;
   // A client has said that it will be wanted, and perhaps that it has followers.

@@ -40,6 +40,10 @@ void RecencyPolicy::Add(Replica& replica, Time now) {
     period_began_ = written_;
     oldest_read_before_ = std::exchange(oldest_read_, 0);
   }
+  Restore(replica, now);
+}
+
+void RecencyPolicy::Restore(Replica& replica, Time now) {
   ++groups_[replica.mark()].entries;
   auto& entry = replica.MakePolicyState<Entry>();
   const uint64_t used_at = replica.last_used < now ? WrittenBy(replica.last_used) : written_;

@@ -34,6 +34,7 @@ class RecencyPolicy final : public EvictionPolicy {
 
   void Add(Replica& replica, Time now) override;
   void Remove(Replica& replica) override;
+  void Restore(Replica& replica, Time now) override;
   void Read(Replica& replica, Time now) override;
   void Touch(Replica& replica, Time now) override;
   void SetSpare(Replica& replica, bool spare) override;

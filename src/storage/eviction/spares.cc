@@ -31,7 +31,7 @@ void Spares::EndOffer(Replica& spare) {
   if (spare.offered) questions_.erase(&spare);
   spare.offered = false;
   SetLeaving(spare, false);
-  policy_.SetSpare(spare, spare.keeper != 0);
+  if (!spare.client_pinned) policy_.SetSpare(spare, spare.keeper != 0);
 }
 
 Spares::Question& Spares::MoveTo(Questions& list, Replica& spare) {

@@ -2,7 +2,8 @@
 //
 // A spare is a replica that may be shed before all others, because another node, its keeper, keeps its own.
 // It is *offered* when the policy chooses it, then *asked* about, and shed when the keeper says yes. One
-// whose keeper says no, or nothing, is *in doubt*, and counts as a last copy.
+// whose keeper says no, or nothing, is *in doubt*, and counts as a last copy. A pinned one stays a
+// spare, though the policy does not have it.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
