@@ -16,6 +16,7 @@ struct Config {
   std::string listen;       // HOST:PORT
   std::string advertise;    // The address that others use. Empty means the one it listens on.
   std::string domain = {};  // A shard's standby is in another, if there is one. Empty means its host.
+  std::string ledger = {};  // Its address, as in a wire::PoolMark.
   uint64_t process = 0;     // As in wire::Member.
   // These three are wishes: see settings.h.
   std::optional<uint32_t> replicas = {};      // For puts that name no count.

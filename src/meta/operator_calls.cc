@@ -90,6 +90,7 @@ void Server::CallRoll(const wire::RollCall& call, const Respond& respond) {
   wire::Message message;
   wire::ServerRoll& roll = *message.mutable_server_roll();
   roll.set_pool_id(config_.pool_id);
+  roll.set_control_version(wire::kControlVersion);
   roll.set_address(address());
   roll.set_confirmed(membership_->confirmed());
   *roll.mutable_map() = membership_->map();

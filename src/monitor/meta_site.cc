@@ -156,6 +156,7 @@ std::string WhyNotReady(meta::Server& server) {
   const meta::Membership& membership = server.membership();
   if (membership.leaving()) return "it is handing its shards over";
   if (membership.certificate_expired()) return "its certificate has expired: renew it";
+  if (!membership.awaited_release().empty()) return membership.awaited_release();
   if (membership.halted()) return membership.WhyHalted();
   if (!membership.confirmed()) return "it has not joined the pool, or cannot write to the ledger";
   if (membership.cut_off())

@@ -6,8 +6,9 @@
 
 namespace rangewell::wire {
 
-// Of the messages between nodes and meta servers. Each side refuses another. Clients have no part in it.
-inline constexpr uint32_t kControlVersion = 3;
+// Of the messages between nodes and meta servers, each of which refuses another, and of the ledger: see
+// meta/ownership/stored_map.h. Clients have no part in it.
+inline constexpr uint32_t kControlVersion = 4;
 
 // Above every stamp of an earlier generation, and below every one of its own.
 inline Stamp StartOf(const Generation& generation) {

@@ -73,6 +73,17 @@ class Neighbours {
   Statement after_;
 };
 
+// The first releases kept second copies of the cells and of the revision, and would "mend" a file by them,
+// whatever its map says. They make the table `mirror` before all else, and give up if an index has that name.
+void ShutOutMirroringReleases(sqlite3* db) {
+  if (NumberFrom(db, "SELECT count(*) FROM sqlite_master WHERE type = 'index' AND name = 'mirror'") > 0)
+    return;
+  Execute(db,
+          "DROP TRIGGER IF EXISTS inserted; DROP TRIGGER IF EXISTS updated; DROP TRIGGER IF EXISTS deleted;"
+          "DROP TABLE IF EXISTS mirror; DROP TABLE IF EXISTS revision_copies;"
+          "CREATE INDEX mirror ON revision (number) WHERE 0");
+}
+
 }  // namespace
 
 bool HasTables(sqlite3* db) { return NumberFrom(db, "SELECT count(*) FROM sqlite_master") > 0; }
@@ -82,6 +93,7 @@ void CreateTables(sqlite3* db) {
           "CREATE TABLE cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
           "CREATE TABLE revision AS SELECT 1 AS number");
   SetRevision(db, 1, 0);
+  ShutOutMirroringReleases(db);
 }
 
 void CheckWhole(sqlite3* db) {
@@ -110,6 +122,7 @@ Commit Transact(sqlite3* db, const Transaction& transaction) {
                            [&](const Cell& cell) { return value_of(cell.key) == cell.value; }))
     return {Outcome::kRefused, revision};
 
+  ShutOutMirroringReleases(db);
   uint32_t digest = Digest(db) ^ TermOf(revision);
   const auto changes = sqlite3_total_changes64(db);
   Statement set(db, "INSERT OR REPLACE INTO cells VALUES (?, ?)");

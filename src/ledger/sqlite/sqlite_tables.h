@@ -2,7 +2,7 @@
 //
 // One flipped bit in a tree can hide a page of rows, or show a page of old ones, without any error. So the
 // file's header has a digest of all the cells and the revision. Files of earlier releases also have a second
-// copy of the cells, which their own triggers write, and nothing reads.
+// copy of the cells, which the first write deletes. Those releases cannot open the file after that.
 #pragma once
 
 #include <optional>

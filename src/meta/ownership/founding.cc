@@ -29,6 +29,10 @@ Result<wire::PoolMap> NewPool(const StoredMap& old, const Founding& founding, io
 // Only a sound ledger is sure to know the latest generation, which the next one must outnumber.
 Result<wire::PoolMap> EmptiedPool(const StoredMap& old, const Founding& founding, io::Loop& loop) {
   if (old.absent()) return Status(Code::kInvalid, "the ledger holds no pool to replace: check --ledger");
+  if (old.OfEarlierRelease()) {
+    return Status(Code::kInvalid,
+                  "the pool is of an earlier release: upgrade its servers first, or use their program");
+  }
   std::string fault = old.FaultFor(founding.pool_id != 0 || !old.map ? founding.pool_id : old.map->pool_id());
   if (fault.empty() && !old.map->halted().empty()) fault = "the pool is halted, since " + old.map->halted();
   if (!fault.empty())
@@ -59,13 +63,13 @@ wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, u
 
 ledger::Transaction BeginGeneration(const ledger::Page& page, const wire::PoolMap& first, uint64_t random) {
   ledger::Transaction transaction{.urgent = true};
-  StoredMap::In(page).Replace(first, random, transaction);
   transaction.writes.push_back(HeadCell(ViewLog::FirstOf(first.generation())));
   transaction.writes.push_back({keys::kKnock});
   for (const ledger::Cell& cell : page.cells) {
-    if (cell.key.starts_with(keys::kRenewals) && transaction.writes.size() < ledger::kMaxCells)
+    if (cell.key.starts_with(keys::kRenewals) && transaction.writes.size() < ledger::kMaxCells - 2)
       transaction.writes.push_back({keys::Membership(keys::LastNumberOf(cell.key))});
   }
+  StoredMap::In(page).Replace(first, random, transaction);
   return transaction;
 }
 
@@ -77,6 +81,7 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, const Founding& founding,
     const Status no_answer(Code::kUnavailable, "the ledger does not answer: check that it is running");
     if (!page) return done(no_answer);
     const StoredMap old = StoredMap::In(*page);
+    if (old.OfLaterRelease()) return done(Status(Code::kInvalid, old.FaultFor(founding.pool_id)));
     if (!founding.replace && old.map && old.map->pool_id() == founding.pool_id) return done(founding.pool_id);
     const Result<wire::PoolMap> first = (founding.replace ? EmptiedPool : NewPool)(old, founding, loop);
     if (!first.ok()) return done(first.status());

@@ -216,11 +216,29 @@ void Membership::PollNow() {
                }));
 }
 
+// Once a server has gone by the ledger, it makes way for no earlier release.
+bool Membership::AwaitsEarlierServers(const StoredMap& stored, const ledger::Page& page) {
+  if (!map_.shards().empty() || !stored.map || !stored.OfEarlierRelease() ||
+      stored.map->pool_id() != pool_id_ || earlier_servers_.HaveStopped(*stored.map, page, loop_.Now())) {
+    awaited_release_.clear();
+    return false;
+  }
+  std::vector<std::string_view> addresses;
+  for (const wire::Member& member : stored.map->members()) addresses.push_back(member.address());
+  const std::string why =
+      fmt::format("it waits until the meta servers of an earlier release have all stopped: {}",
+                  fmt::join(addresses, ", "));
+  if (std::exchange(awaited_release_, why) != why) spdlog::warn("this server stays out of the pool: {}", why);
+  if (on_left_) std::exchange(on_left_, nullptr)();
+  return true;
+}
+
 // A poll has the view log to its end, or else it has failed. So a server that joins has read every entry that
 // is settled.
 void Membership::ReadViews(Poll poll, ledger::Page page) {
   Answered();
   StoredMap stored = StoredMap::In(page);
+  if (AwaitsEarlierServers(stored, page)) return EndPoll(poll, true);
   if (!stored.FaultFor(pool_id_).empty()) {
     Polled(poll, page, stored, {});
     return EndPoll(poll, true);

@@ -19,6 +19,7 @@
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "meta/config.h"
+#include "meta/ownership/earlier_servers.h"
 #include "meta/ownership/halt.h"
 #include "meta/ownership/settings.h"
 #include "meta/ownership/steadiness.h"
@@ -68,6 +69,8 @@ class Membership {
   bool ledger_lost() const;
   bool halted() const { return !halt_.why().empty(); }
   std::string WhyHalted() const;  // And what to do about it. Empty if it is not.
+  // Why it leaves the ledger alone, if that is for the sake of an earlier release's servers.
+  const std::string& awaited_release() const { return awaited_release_; }
   const Halt& halt() const { return halt_; }
   const std::string& knock() const { return knock_; }  // As in the ledger.
   uint32_t next_generation() const {
@@ -150,6 +153,7 @@ class Membership {
   // No new connection reaches a server whose certificate has expired. If all have, none is steadier than
   // another.
   bool Steady() const { return steadiness_.Steady(loop_.Now()) && !certificate_expired(); }
+  bool AwaitsEarlierServers(const StoredMap& stored, const ledger::Page& page);
   void ReadViews(Poll poll, ledger::Page page);
   void EndPoll(const Poll& poll, bool answered);
   void Polled(const Poll& poll, const ledger::Page& page, const StoredMap& stored, ViewReader::Found views);
@@ -192,6 +196,8 @@ class Membership {
   uint64_t groups_landed_ = 0;
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
+  EarlierServers earlier_servers_;
+  std::string awaited_release_;
   Halt halt_;
   std::string knock_;
   std::string halt_told_;  // In the log.

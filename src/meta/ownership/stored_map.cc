@@ -1,9 +1,21 @@
 #include "meta/ownership/stored_map.h"
 
+#include <algorithm>
+
 #include "meta/log/cell_checksum.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::meta {
+namespace {
+
+ledger::Cell CellOf(const wire::PoolMap& map) {
+  wire::MapCell stored;
+  stored.set_control_version(wire::kControlVersion);
+  *stored.mutable_map() = map;
+  return CheckedCell(keys::kMap, stored);
+}
+
+}  // namespace
 
 ledger::Scan StoredMap::Scan() {
   ledger::Scan scan = keys::Under(keys::kWatched);
@@ -19,11 +31,16 @@ StoredMap StoredMap::In(const ledger::Page& page) {
     if (cell.key == keys::kViewHead) stored.views = cell;
     if (cell.key == keys::kKnock) stored.knock = cell.value.value_or("");
   }
-  if (wire::PoolMap map; ParseChecked(stored.cell, map) && map.shards_size() > 0) stored.map = std::move(map);
+  wire::MapCell parsed;
+  if (!ParseChecked(stored.cell, parsed)) return stored;
+  stored.control_version = parsed.control_version();
+  if (stored.control_version == 0 && !ParseChecked(stored.cell, *parsed.mutable_map())) return stored;
+  if (!stored.OfLaterRelease() && parsed.map().shards_size() > 0)
+    stored.map = std::move(*parsed.mutable_map());
   return stored;
 }
 
-bool StoredMap::Is(const wire::PoolMap& other) const { return cell == CheckedCell(keys::kMap, other); }
+bool StoredMap::Is(const wire::PoolMap& other) const { return cell == CellOf(other); }
 
 // An earlier release has recorded only an id, or nothing.
 bool StoredMap::IsACopy() const {
@@ -33,6 +50,8 @@ bool StoredMap::IsACopy() const {
 
 std::string StoredMap::FaultFor(uint64_t pool_id) const {
   if (absent()) return fault.empty() ? "the ledger is empty" : fault;
+  if (OfLaterRelease())
+    return "a later release has upgraded the ledger, so this program must be upgraded too";
   if (!map) return "the pool's map in the ledger is damaged";
   if (map->pool_id() != pool_id)
     return fmt::format("the ledger is that of the pool {:016x}, and not of {:016x}", map->pool_id(), pool_id);
@@ -49,9 +68,16 @@ void StoredMap::Replace(wire::PoolMap next, uint64_t random, ledger::Transaction
     next.set_ledger_lead(identity.lead);
   }
   transaction.guards.push_back(stamp);
-  transaction.writes.push_back(CheckedCell(keys::kMap, next));
+  transaction.writes.push_back(CellOf(next));
   transaction.writes.push_back(
       {keys::kMapStamp, fmt::format("{:016x}.{}.{}", next.pool_id(), next.version(), next.salt())});
+  if (!map || !OfEarlierRelease()) return;
+  // One that was only paused could otherwise keep its shards by renewing, with no need to read the map.
+  for (const wire::Member& member : map->members()) {
+    const ledger::Cell fence{keys::Membership(member.id())};
+    if (transaction.writes.size() < ledger::kMaxCells && std::ranges::count(transaction.writes, fence) == 0)
+      transaction.writes.push_back(fence);
+  }
 }
 
 }  // namespace rangewell::meta

@@ -131,6 +131,7 @@ Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess) 
     return Status(Code::kUnavailable, "no meta server of the pool answers: start them, or check --pool");
   const StoredMap stored = StoredMap::In(survey.page);
   Decision decision{.why_halted = stored.FaultFor(survey.pool_id)};
+  if (stored.OfLaterRelease()) return Status(Code::kInvalid, decision.why_halted);
   if (stored.map && stored.map->pool_id() != survey.pool_id && !stored.IsACopy()) {
     return Status(Code::kInvalid,
                   decision.why_halted + ". That pool may be using it, so give this one an empty ledger");

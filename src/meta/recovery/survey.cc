@@ -88,6 +88,12 @@ void Surveyor::TakeServer(wire::Caller& server, const wire::Message* answer) {
         Status(Code::kInvalid, fmt::format("the meta server {} is of the pool {:016x}, and not of {:016x}",
                                            address, roll.pool_id(), survey_.pool_id)));
   }
+  if (roll.control_version() != wire::kControlVersion) {
+    return End(
+        Status(Code::kInvalid, fmt::format("the meta server {} is of another release than this program: "
+                                           "use its program, or upgrade or stop that server",
+                                           address)));
+  }
   if (std::ranges::count(survey_.servers, roll.address(), &wire::ServerRoll::address) > 0) return;
   survey_.servers.push_back(roll);
   for (const auto& member : roll.map().members()) AddServer(member.address());

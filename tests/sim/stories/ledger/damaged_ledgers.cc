@@ -59,7 +59,7 @@ TEST_P(DamagedLedger, AFlippedBitInTheMapCostsNothing) {
   Put("k");
   const uint64_t pool = sim->Map().pool_id();
   for (Program& meta : sim->metas()) sim->Kill(meta);
-  Damage(meta::keys::kMap, GetParam(), 2);  // The pool's id.
+  Damage(meta::keys::kMap, GetParam(), 2);  // Its control version, its length or the pool's id.
   RestartMetas();
   EXPECT_CODE(Read("k", 1, 10s), kOk);
   EXPECT_EQ(sim->Map().pool_id(), pool);
