@@ -111,7 +111,7 @@ def test_an_upgrade_keeps_the_keys_and_renews_the_certificate(api: ApiServer, tm
     with pytest.raises(RuntimeError, match="set existingSecret"):
         api.install()
     api.add_host("127.0.0.1")
-    assert "RANGEWELL_POOL=pool-meta-0.pool-meta.cache.svc.cluster.local:7400," in api.install()
+    assert "RANGEWELL_POOL=ID@pool-meta-0.pool-meta.cache.svc.cluster.local:7400," in api.install()
     for role in ROLES:
         pod = {"metadata": {"name": role}, "spec": pod_spec(role).copy()}
         pod["spec"]["volumes"] = [*pod["spec"]["volumes"], {"name": "data", "emptyDir": {}}]
@@ -310,3 +310,15 @@ def test_a_pod_drains_though_another_user_has_its_custodians_name(host: Host) ->
         assert node.start_hook().wait(PATIENCE) == 0
     metrics = DIRECT.open(f"http://{node.addresses['http']}/metrics", timeout=PATIENCE).read()
     assert b"rangewell_node_draining 1" in metrics.splitlines()
+
+
+def test_the_manuals_recover_command_dials_only_names_in_the_manuals_certificate() -> None:
+    manual = (CHART.parent / "README.md").read_text().replace("\\\n", " ")
+
+    def words(pattern: str) -> list[str]:
+        (text,) = re.findall(pattern, manual)
+        return subprocess.check_output(["bash", "-c", f"echo {text}"], text=True).split()
+
+    (servers,) = words(r"rangewell recover .* --pool (.*)")
+    dialled = {server.split(":")[0] for server in servers.split(",")}
+    assert len(dialled) == 3 and dialled <= set(words(r"rangewell certs \. ([^$]*)"))

@@ -1,5 +1,6 @@
 """The chart's rollout pod, beside Kubernetes's real controllers and made-up hosts, some of them dead."""
 
+import re
 import threading
 import time
 import urllib.error
@@ -8,12 +9,14 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from local_pool import eventually
+from local_pool import ROOT, eventually
 from operations.host import Host
 from operations.kubernetes import TOOLS, ApiServer, Manifest, helm, pod_spec
 
 HOSTS = [f"host{i}" for i in range(5)]
+ROLES = "etcd", "meta", "node", "custodian"
 PODS = "api/v1/namespaces/cache/pods"
+DRAINED = "it is being drained, or has been"
 
 
 def role_of(pod: Manifest) -> str:
@@ -39,6 +42,7 @@ class Cluster:
     def __init__(self, host: Host) -> None:
         self.api = ApiServer(host)
         self.dead: set[str] = set()  # Hosts whose kubelets do nothing.
+        self.drained: set[str] = set()  # Hosts whose nodes say so.
         self.failing: set[str] = set()  # Roles whose probes fail.
         self.stopped: list[str] = []  # The roles of the running pods that were deleted, in order.
         self.log = host.folder / "rollout.log"
@@ -54,17 +58,18 @@ class Cluster:
         self.start_rollout(host)
 
     def health_check(self) -> type[BaseHTTPRequestHandler]:
-        dead = self.dead
+        dead, drained = self.dead, self.drained
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 self.send_response(503 if self.path.strip("/") in dead else 200)
                 self.end_headers()
+                self.wfile.write(DRAINED.encode() if self.path.strip("/") in drained else b"")
 
         return Handler
 
     def start_rollout(self, host: Host) -> None:
-        """With only its own account's rights. It asks each etcd member's health at /HOST of one server."""
+        """With only its own account's rights. It asks each pod's health at /HOST of one server."""
         spec = pod_spec("rollout")
         path = f"api/v1/namespaces/cache/serviceaccounts/{spec['serviceAccountName']}/token"
         (host.folder / "token").write_text(self.api.call(path, {"spec": {}})["status"]["token"])
@@ -88,13 +93,14 @@ class Cluster:
         status = {
             "phase": "Pending" if tag_of(pod) == "mistyped" else "Running",
             "conditions": [{"type": "Ready", "status": str(ready)}],
+            "podIP": "127.0.0.1",
         }
         if pod["status"]["phase"] != status["phase"] or ready != is_ready(pod):
             self.api.call(f"{PODS}/{pod['metadata']['name']}/status", {"status": status}, "PATCH")
 
     def step(self) -> None:
         pods = [pod for pod in self.pods() if host_of(pod) not in self.dead]
-        for role in "etcd", "meta", "node", "custodian":
+        for role in ROLES:
             away = [pod["metadata"]["name"] for pod in pods if role_of(pod) == role and is_taken(pod)]
             assert len(away) <= 1, "a rollout has taken two pods at once"
         for pod in pods:
@@ -107,7 +113,9 @@ class Cluster:
                     self.stopped += [role_of(pod)] if is_taken(pod) else []
                     self.api.call(f"{path}?gracePeriodSeconds=0", method="DELETE")
                 else:
-                    self.set_status(pod, tag_of(pod) != "mistyped" and role_of(pod) not in self.failing)
+                    drained = role_of(pod) == "node" and host_of(pod) in self.drained
+                    failing = tag_of(pod) == "mistyped" or role_of(pod) in self.failing
+                    self.set_status(pod, not drained and not failing)
             except urllib.error.HTTPError as error:
                 assert error.code in (404, 409)  # It has been deleted meanwhile.
 
@@ -120,6 +128,18 @@ class Cluster:
 
     def running(self, role: str, tag: str) -> int:
         return sum(role_of(pod) == role and tag_of(pod) == tag and is_ready(pod) for pod in self.pods())
+
+    def tags(self, role: str) -> list[str]:
+        """By host, with a dash where no pod is."""
+        tags = {host_of(pod): tag_of(pod) for pod in self.pods() if role_of(pod) == role}
+        return [tags.get(name, "-") for name in HOSTS]
+
+    def taint(self, name: str, *taints: str) -> None:
+        """Each is written as KEY=VALUE:EFFECT."""
+        parsed = [
+            dict(zip(("key", "value", "effect"), re.split("[=:]", each), strict=True)) for each in taints
+        ]
+        self.api.call(f"api/v1/nodes/{name}", {"spec": {"taints": parsed}}, "PATCH")
 
     def notice(self, name: str, alive: bool) -> None:
         taints = [
@@ -201,3 +221,60 @@ def test_a_rollout_leaves_the_pods_of_a_minority_of_hosts_alone(cluster: Cluster
     cluster.api.install("--set=image.tag=new")
     cluster.run_until(lambda: cluster.said("node") == "wait since half of the hosts are down")
     assert not cluster.stopped
+
+
+def test_a_rollout_deletes_no_pod_whose_host_would_get_no_other(cluster: Cluster) -> None:
+    cluster.taint(HOSTS[0], "node.kubernetes.io/unschedulable=:NoSchedule", "spot=:PreferNoSchedule")
+    cluster.taint(HOSTS[2], "team=a:NoSchedule")
+    cluster.taint(HOSTS[3], "team=b:NoSchedule")
+    cluster.taint(HOSTS[4], "team=a:NoSchedule", "maintenance=:NoSchedule")
+    tolerations = ["--set-json", 'node.tolerations=[{"key": "team", "value": "a"}]']
+    cluster.api.install("--set=image.tag=new", *tolerations)
+    cluster.run_until(lambda: all(cluster.said(role).startswith("done, but") for role in ROLES))
+    assert cluster.tags("node") == cluster.tags("custodian") == ["new", "new", "new", "old", "old"]
+    assert cluster.tags("meta")[:3] == cluster.tags("etcd")[:3] == ["old", "new", "old"]
+    cluster.run_until(cluster.done.exists)
+
+    cluster.taint(HOSTS[3])
+    cluster.run_until(lambda: cluster.tags("custodian") == ["new", "new", "new", "new", "old"])
+    assert cluster.tags("node") == cluster.tags("custodian")
+
+
+def test_a_rollout_stops_for_a_host_that_is_tainted_just_as_its_node_goes(cluster: Cluster) -> None:
+    cluster.api.install("--set=image.tag=new")
+    (taken,) = eventually(lambda: [pod for pod in cluster.pods() if role_of(pod) == "node" and is_taken(pod)])
+    cluster.taint(host_of(taken), "maintenance=:NoSchedule")
+    daemon_set = "apis/apps/v1/namespaces/cache/daemonsets/pool-node"
+
+    def is_seen() -> bool:  # Only a change of the DaemonSet has its controller count again.
+        nudge = {"metadata": {"annotations": {"nudge": str(time.monotonic())}}}
+        return cluster.api.call(daemon_set, nudge, "PATCH")["status"]["desiredNumberScheduled"] == 4
+
+    eventually(is_seen)
+    cluster.run_until(lambda: cluster.said("node").startswith(f"wait for a pod on {host_of(taken)}: take"))
+    assert sorted(cluster.tags("node")) == ["-", "old", "old", "old", "old"]
+    assert cluster.tags("custodian")[HOSTS.index(host_of(taken))] != "-" and not cluster.done.exists()
+
+    cluster.taint(host_of(taken))
+    cluster.run_until(lambda: cluster.running("node", "new") == 5 and cluster.done.exists())
+
+
+def test_a_rollout_goes_past_a_dead_host_whose_taints_the_nodes_tolerate(cluster: Cluster) -> None:
+    cluster.dead.add(HOSTS[4])
+    cluster.notice(HOSTS[4], alive=False)
+    cluster.api.install("--set=image.tag=new", "--set=node.tolerations[0].operator=Exists")
+    cluster.run_until(lambda: cluster.running("custodian", "new") == 4 and cluster.done.exists())
+    assert cluster.tags("node") == ["new", "new", "new", "new", "old"]
+
+
+def test_a_rollout_neither_ends_a_drain_nor_waits_for_it(cluster: Cluster) -> None:
+    assert DRAINED in (ROOT / "src/monitor/node_site.cc").read_text()
+    cluster.drained.add(HOSTS[3])
+    cluster.run_until(lambda: cluster.running("node", "old") == 4)
+    cluster.api.install("--set=image.tag=new")
+    cluster.run_until(lambda: cluster.running("custodian", "new") == 5 and cluster.done.exists())
+    assert cluster.tags("node") == ["new", "new", "new", "old", "new"]
+
+    cluster.api.install("--set=image.tag=old")  # It is now up to date, and still unready.
+    cluster.run_until(lambda: cluster.running("custodian", "old") == 5 and cluster.done.exists())
+    assert cluster.running("node", "old") == 4

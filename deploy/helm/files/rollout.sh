@@ -10,17 +10,33 @@ api() {
 }
 
 list() {
-  api "$1/namespaces/$NAMESPACE/$2?labelSelector=app.kubernetes.io/name=rangewell,app.kubernetes.io/instance=$RELEASE,app.kubernetes.io/component=$role"
+  api "$1/namespaces/$NAMESPACE/$2?labelSelector=app.kubernetes.io/name=rangewell,app.kubernetes.io/instance=$RELEASE,app.kubernetes.io/component+in+($3)"
+}
+
+list_hosts() {
+  api api/v1/nodes | jq --compact-output '.items |= map({metadata: (.metadata | {name, labels}), spec, status: (.status | {conditions})})'
 }
 
 # The workload comes first: once it says that a change has been seen, the revisions have that change.
 gather() {
-  local pods host
-  list apis/apps/v1 "$1" && list apis/apps/v1 controllerrevisions && pods=$(list api/v1 pods) || return
-  echo "$pods"
-  for host in $(jq -r '.items[] | select(any(.status.conditions[]?; .type == "Ready" and .status == "True") | not).spec.nodeName // empty' <<<"$pods"); do
-    api "api/v1/nodes/$host" || return
-  done
+  list apis/apps/v1 "$1" "$role" && list apis/apps/v1 controllerrevisions "$role" && list api/v1 pods "${role/node/node,custodian}"
+}
+
+decide() {
+  jq --raw-output --slurp --arg role "$role" --arg nodes "${said[node]-}" --argjson drained "$1" "$RULE" <<<"$hosts$facts"
+}
+
+list_drained() {
+  local name url
+  if [ "$role" = node ]; then decide null; fi | while read -r name url; do
+    if [[ $(curl --silent --max-time 2 --noproxy '*' "$url") = *"being drained"* ]]; then echo "\"$name\""; fi
+  done | jq --slurp .
+}
+
+# The hosts are a long list, so the roles share one. But no pod is deleted by a list that is older than the other facts.
+plan() {
+  [ -n "$hosts" ] && facts=$(gather "$1") && drained=$(list_drained) && steps=$(decide "$drained") || return
+  [[ $steps != replace* ]] || { hosts=$(list_hosts) && steps=$(decide "$drained"); }
 }
 
 declare -A said
@@ -40,14 +56,15 @@ replace() {
 }
 
 while sleep "$PAUSE"; do
+  hosts=$(list_hosts)
+  finished=true
   for each in etcd/statefulsets meta/statefulsets node/daemonsets custodian/daemonsets; do
     role=${each%/*} kind=${each#*/}
-    facts=$(gather "$kind") &&
-      steps=$(jq --raw-output --slurp --arg role "$role" --arg nodes "${said[node]-}" "$RULE" <<<"$facts") ||
-      steps="wait for the API server"
+    plan "$kind" || steps="wait for the API server"
+    [[ $steps = done* ]] || finished=false
     while read -ra step; do
       if [ "${step[0]}" = replace ]; then replace "${step[@]:1}"; else say "${step[*]}"; fi
     done <<<"$steps"
   done
-  if [ "${said[*]}" = "done done done done" ]; then touch "$DONE"; else rm -f "$DONE"; fi
+  if $finished; then touch "$DONE"; else rm -f "$DONE"; fi
 done

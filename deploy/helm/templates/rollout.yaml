@@ -17,7 +17,7 @@ metadata:
     (dict "apiGroups" (list "") "resources" (list "pods") "verbs" (list "list" "delete"))
     (dict "apiGroups" (list "apps") "resources" (list "statefulsets" "daemonsets" "controllerrevisions") "verbs" (list "list")))
   "ClusterRole" (list
-    (dict "apiGroups" (list "") "resources" (list "nodes") "verbs" (list "get"))) }}
+    (dict "apiGroups" (list "") "resources" (list "nodes") "verbs" (list "get" "list"))) }}
 {{- range $kind, $allowed := $rules }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
