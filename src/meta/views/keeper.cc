@@ -130,7 +130,7 @@ void Keeper::Describe(wire::MemberRenewal& renewal) const {
   const ViewLog* log = membership_.views().latest().get();
   if (log == nullptr || roster_.succeeded().empty()) return;
   const Time now = loop_.Now();
-  const bool crowded = 2 * CountAbsent(*log) > MostAbsent(*log);
+  const bool crowded = IsCrowded(*log);
   for (const NodeId id : roster_.succeeded()) {
     const NodeInfo& node = roster_[id];
     const ViewLog::Run* run = log->Find(node.name_hash);

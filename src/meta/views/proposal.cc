@@ -9,7 +9,9 @@
 namespace rangewell::meta {
 namespace {
 
-constexpr size_t kAbsentRunsKept = 1024;  // Or as many as there are members.
+// Well above the largest pool, all of whose nodes may be away at once, beside the runs that they replaced.
+constexpr size_t kAbsentRunsKept = 8192;
+constexpr size_t kCrowdedFrom = 512;  // Or half as many as there are members.
 constexpr int kMostNamesInAnEntry = 2048;
 
 bool IsAt(const std::string& address, const ViewLog::Run& run) {
@@ -20,6 +22,8 @@ bool IsMeant(const std::string& address, RunHash hash, const ViewLog::Run& run, 
   const NodeInfo* node = roster.FindRun(hash);
   return IsAt(address, run) && (node == nullptr || !roster.HeardOfLate(*node));
 }
+
+size_t CountAbsent(const ViewLog& log) { return log.roster().size() - log.MarkFor(kNameless).members(); }
 
 class Proposal {
  public:
@@ -95,16 +99,23 @@ void Proposal::ForgetSucceeded() {
   }
 }
 
+// Those that have been forgotten already only wait for the floor. Succeeded runs go next, and of each kind
+// the longest absent.
 void Proposal::ForgetCrowded() {
-  if (CountAbsent(log_) <= MostAbsent(log_)) return;
-  std::vector<std::pair<uint64_t, RunHash>> absent;
+  if (CountAbsent(log_) <= kAbsentRunsKept) return;
+  size_t kept = CountAbsent(log_);
+  std::vector<std::tuple<bool, uint64_t, RunHash>> absent;
   for (const auto& [hash, run] : log_.roster()) {
-    if (MayLapse(hash, run)) absent.emplace_back(run.absent_since, hash);
+    const NodeInfo* node = roster_.FindRun(hash);
+    if (run.absent() && (run.forgotten || forgotten_.contains(hash))) {
+      --kept;
+    } else if (MayLapse(hash, run)) {
+      absent.emplace_back(node == nullptr || !node->succeeded(), run.absent_since, hash);
+    }
   }
   std::ranges::sort(absent);
-  for (const auto& [since, hash] : absent) {
-    if (CountAbsent(log_) > MostAbsent(log_) + forgotten_.size()) Forget(hash);
-  }
+  for (auto next = absent.begin(); next != absent.end() && kept > kAbsentRunsKept; ++next, --kept)
+    Forget(std::get<2>(*next));
 }
 
 // The operator answers for the servers that have left the map, but may be wrong about a node that is only
@@ -221,7 +232,7 @@ bool Proposal::ForgottenMayGo() const {
     any |= forgotten;
     sleepers |= !forgotten && !run.ended() && run.absent() && run.absent_since > log_.floor();
   }
-  return any && (!sleepers || 2 * CountAbsent(log_) > MostAbsent(log_));
+  return any && (!sleepers || IsCrowded(log_));
 }
 
 wire::ViewDelta Proposal::Finish() {
@@ -264,8 +275,8 @@ bool Awaits(const ViewLog& log, const Roster& roster, const std::string& address
                              [&](const View& view) { return std::ranges::any_of(view.servers, is_awaited); });
 }
 
-size_t MostAbsent(const ViewLog& log) { return std::max(kAbsentRunsKept, log.latest().voters.size()); }
-
-size_t CountAbsent(const ViewLog& log) { return log.roster().size() - log.MarkFor(kNameless).members(); }
+bool IsCrowded(const ViewLog& log) {
+  return CountAbsent(log) > std::max(kCrowdedFrom, log.latest().voters.size() / 2);
+}
 
 }  // namespace rangewell::meta

@@ -15,8 +15,7 @@ wire::ViewDelta ProposeEntry(const Membership& membership, const Roster& roster,
 bool Names(const ViewLog& log, const std::string& address);
 bool Awaits(const ViewLog& log, const Roster& roster, const std::string& address);
 
-// How many absent runs the roster keeps. The longest absent make way.
-size_t MostAbsent(const ViewLog& log);
-size_t CountAbsent(const ViewLog& log);
+// Whether the roster has so many absent runs that those which have probably ended should go at once.
+bool IsCrowded(const ViewLog& log);
 
 }  // namespace rangewell::meta
