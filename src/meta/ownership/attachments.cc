@@ -56,6 +56,7 @@ bool Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     news().set_term(log_.term());
     attachment = {.serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),
+                  .has_reported = attachment.has_reported,
                   .listed = attachment.listed,
                   .listed_in = attachment.listed_in,
                   .synced_in = attachment.synced_in,

@@ -40,6 +40,7 @@ struct Attachment {
   bool behind = false;  // Its inventory has had replicas that only a receipt could keep.
 
   // These last for the epoch.
+  bool has_reported = false;
   Time listed = kNever;         // When its last inventory ended.
   uint64_t listed_in = 0;       // The stay in which it was last asked for one,
   uint64_t synced_in = 0;       // and that in which one last ended.

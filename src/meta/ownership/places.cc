@@ -51,7 +51,9 @@ Places::Place Places::PlaceBy(const LogState& log, NodeId node) const {
     return kMember;
   // What it has brought is awaited from when it first reports, though the views have yet to name it.
   if (attachment.state >= Attachment::kReported) return kAbsent;
-  if (record.place == Grants::kStranger) return kStranger;
+  // No owner has given a newcomer anything, and what it brings is judged as a stranger's.
+  const bool newcomer = record.on_roster_since > inherited_stays_ && !record.as_nameless;
+  if (record.place == Grants::kStranger || (newcomer && !attachment.has_reported)) return kStranger;
   const bool has_begun_to_list = record.stay != 0 && record.stay == attachment.listed_in;
   const bool left_disks = services_.roster[node].farewell == NodeInfo::kLeftDisks;
   return record.absent_since > log.head.passed() || has_begun_to_list || left_disks ? kAbsent : kStranger;

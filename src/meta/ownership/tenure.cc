@@ -79,6 +79,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
     case wire::ShardReport::ATTACHED:
       if (attachment.state != Attachment::kAsked) return true;
       attachments_.Move(node.id, Attachment::kReported);
+      attachment.has_reported = true;
       attachment.current = report.current();
       attachment.synced = wire::StampOf(report.synced());
       attachment.has_prepared = report.has_prepared();

@@ -153,6 +153,10 @@ void World::AdvanceRemove(Server& server, int shard, int object) {
   const ViewLog &latest = *group.latest, &counted = On(kOwnersUseCounted) ? *group.counted : latest;
   if (!(tenure.logged & Bit(object))) {
     Set holders = ~tenure.known, members = latest.members() | counted.members();
+    ForEach(latest.roster() & ~Bit(kNameless), [&](int id) {  // A newcomer holds nothing until it reports.
+      const bool latecomer = (latest.as_nameless & Bit(id)) && On(kAwaitLatecomers);
+      if (form == kOneView && latest.on_roster_since[id] > tenure.inherited && !latecomer) holders &= ~Bit(id);
+    });
     for (const auto& [id, node] : tenure.nodes) holders |= node.may_hold & Bit(object) ? Bit(id) : 0;
     for (const auto& [from, view] : tenure.head.inherited) members |= view.members;
     const Set absent = holders & (latest.absent | counted.absent | tenure.head.absent | members);
