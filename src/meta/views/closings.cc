@@ -46,31 +46,29 @@ bool Closings::HasRunOut(const Superseded& old, const ViewLog& log, const wire::
   if (view.servers.empty()) return now >= closing.superseded + kLeaseWait;
 
   std::vector<const wire::StoredView::Server*> unheard;
-  bool others_done = true;
+  bool leases_over = true;
   for (const wire::StoredView::Server& server : view.servers) {
     if (wire::FindMember(map, server.id()) == nullptr) {
-      unheard.push_back(&server);
+      const auto [quiet, is_news] = closing.quiet.try_emplace(server.id(), Quiet{now});
+      if (is_news) closing.closed = kNever;
+      if (!quiet->second.has_read_next) unheard.push_back(&server);
+      leases_over &= now >= quiet->second.since + kLeaseWait;
       continue;
     }
     const Watch* watch = watches.Find(server.id());
-    others_done &= watch != nullptr && watch->renewal.has() >= old.next &&
-                   std::ranges::none_of(watch->renewal.leased(), [&](RunHash run) {
+    const bool has_read_next = watch != nullptr && watch->renewal.has() >= old.next;
+    if (has_read_next) closing.quiet.try_emplace(server.id(), Quiet{now, true});
+    leases_over &= has_read_next && std::ranges::none_of(watch->renewal.leased(), [&](RunHash run) {
                      return std::ranges::binary_search(old.leavers, run);
                    });
   }
-  if (unheard.empty()) return others_done;
-  if (std::exchange(closing.unheard, unheard.size()) != unheard.size()) {
-    closing.servers_out = now;
-    closing.closed = kNever;
-  }
+  if (unheard.empty()) return leases_over;
 
   std::erase_if(unheard, [&](const auto* server) { return !MayStillPoll(*server, map); });
   if (unheard.empty() || now >= closing.superseded + WithClockMargin(view.outage_limit) ||
       VotersHaveMovedOn(old, log))
     closing.closed = std::min(closing.closed, now);
-  if (closing.closed != kNever && others_done &&
-      now >= std::max(closing.closed + kRenewalWait, closing.servers_out + kLeaseWait))
-    return true;
+  if (closing.closed != kNever && leases_over && now >= closing.closed + kRenewalWait) return true;
 
   // Further deaths must not open it again, nor a restart of every server begin the count again.
   wire::ViewDelta::Progress progress;

@@ -24,10 +24,14 @@ class Closings {
   const std::set<std::string>& awaited_servers() const { return awaited_servers_; }
 
  private:
+  // A server has been seen to have read the next view, or else to have left the map.
+  struct Quiet {
+    Time since;
+    bool has_read_next = false;  // Otherwise it may still poll.
+  };
   struct Closing {
     Time superseded;
-    Time servers_out = kLongAgo;  // When the last of `unheard` was seen to have left the map.
-    size_t unheard = 0;
+    std::map<uint64_t, Quiet> quiet = {};  // By the server's id.
     Time closed = kNever;
   };
   struct Superseded {

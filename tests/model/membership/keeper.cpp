@@ -92,19 +92,26 @@ bool World::HasRunOut(Server& server, const View& view, int next, Set leaving) {
 
   // Usually each of its servers says so.
   Set unheard = view.servers;
+  bool all_done = true;
   for (int slot = 0; slot < slots; ++slot) {
     const int run = server.map.run[slot];
     if (!run || !(view.servers & Bit(run))) continue;
     const Renewal& renewal = server.map.renewals[slot];
     const bool done =
         renewal.has[index] >= next && (!(renewal.leased[index] & leaving) || !On(kAwaitServersLeases));
-    if (!done && (On(kAwaitEveryServer) || run == server.id)) return false;
+    all_done &= done || !(On(kAwaitEveryServer) || run == server.id);
+    if (renewal.has[index] >= next) closing.read_next |= Bit(run), closing.quiet_since.try_emplace(run, now);
     unheard &= ~Bit(run);
   }
-  if (!unheard && On(kCloseByServers)) return true;
-
-  // The others have been expelled, so they grant no more. But they may be polling beyond a partition.
-  if (unheard != closing.unheard) closing.unheard = unheard, closing.servers_out = now;
+  // The others have been expelled, so they grant no more. Each one's leases are waited out once.
+  ForEach(unheard, [&](int run) {
+    const auto [quiet, is_news] = closing.quiet_since.try_emplace(run, now);
+    if (is_news) closing.closed = kNever;
+    all_done &= now >= quiet->second + kLease * On(kAwaitExpelledLeases);
+  });
+  // One that never read the next view may be polling this one beyond a partition.
+  unheard &= ~closing.read_next;
+  if (!unheard && On(kCloseByServers)) return all_done;
   Set moved = 0, replaced = 0;
   for (int seat = 0; seat < seats; ++seat) {
     const Message& last = server.peers[seat].last;
@@ -116,8 +123,7 @@ bool World::HasRunOut(Server& server, const View& view, int next, Set leaving) {
   if (std::popcount(moved & view.voters) >= ToClose(view) - !On(kCloseQuorum) || !On(kCloseView) ||
       (replaced == unheard && On(kCloseByServers)) || now >= closing.superseded + outage_limit)
     closing.closed = std::min(closing.closed, now);
-  return now >= closing.closed + kRenewal * On(kWaitOutRenewal) &&
-         now >= closing.servers_out + kLease * On(kAwaitExpelledLeases);
+  return all_done && now >= closing.closed + kRenewal * On(kWaitOutRenewal);
 }
 
 // By an operator's order, which any server carries out. The floor rises at once only if that harms nobody.

@@ -201,8 +201,9 @@ struct Server {
     int written_at = kLongAgo;
     bool writing = false;
     struct Closing {
-      int superseded = 0, servers_out = 0, closed = kNever;
-      Set unheard = 0;
+      int superseded = 0, closed = kNever;
+      Set read_next = 0;
+      std::map<int, int> quiet_since;  // By each server's run: it has granted nothing under the view since.
     };
     std::map<int, Closing> closings;
   };
