@@ -100,8 +100,7 @@ void AbsentHolders::FindNodesAway() {
 
 void AbsentHolders::ContinuePass() {
   for (size_t left = kEntriesPerStep; !passing_for_.empty(); --left) {
-    if (left == 0)
-      return services_.background.Run(Services::kPasses, lifetime_.Guard([this] { ContinuePass(); }));
+    if (left == 0) return catalog_.InTurn(lifetime_.Guard([this] { ContinuePass(); }));
     const NodeId node = *passing_for_.begin();
     const auto issue = [&](const Entry& entry) {
       const Copy* copy = entry.CopyOn(node);

@@ -60,6 +60,15 @@ bool Catalog::VisitNext(Shortlists::List list, ListPosition& position,
   return true;
 }
 
+// If a hundred shards each took a step in every turn of the loop, lookups would wait for them all, and the
+// nodes' responses would pile up in front of their heartbeats.
+void Catalog::InTurn(io::Callback step) {
+  services_.background.Run(Services::kPasses, lifetime_.Guard([this, step = std::move(step)] {
+    if (!services_.feed.IsBacklogged(shard())) return step();
+    services_.feed.WhenMirrored(shard(), lifetime_.Guard([this, step] { InTurn(step); }));
+  }));
+}
+
 Entry* Catalog::Next(const std::optional<std::string>& key) { return Current(index().Next(key)); }
 
 Entry* Catalog::Find(std::string_view key) { return Current(index().Find(key)); }

@@ -69,6 +69,9 @@ class Catalog {
   bool lists_are_whole() const { return lists_are_whole_; }
   void NoteAllUsed() { lists_are_whole_ = true; }
 
+  // Runs one step of a pass over the entries, behind whatever callers wait for, here and at the standby.
+  void InTurn(io::Callback step);
+
   // Every change of a copy's state goes through here, which tells the standby.
   void Set(Entry& entry, NodeId node, Copy::State state);
   // A copy that the node's latest inventory did not list is gone. Each entry finds that out when it is next

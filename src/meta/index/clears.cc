@@ -87,9 +87,8 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
 
 void Clears::StepSoon(Job& job, Duration delay) {
   if (std::exchange(job.step_due, true)) return;
-  job.step_timer->Set(services_.loop.Now() + delay, [this, &job] {
-    services_.background.Run(Services::kPasses, lifetime_.Guard([this, &job] { Step(job); }));
-  });
+  job.step_timer->Set(services_.loop.Now() + delay,
+                      [this, &job] { catalog_.InTurn(lifetime_.Guard([this, &job] { Step(job); })); });
 }
 
 void Clears::Step(Job& job) {

@@ -16,6 +16,8 @@ constexpr Duration kPatience = 500ms;
 constexpr int kChangesPerAnswer = 2048;
 // A copy of a shard takes only the room that changes leave, so a put waits for no more than one such step.
 constexpr int kCopiedPerAnswer = 256;
+// Passes over the entries pause at this, so a put has about one answer's worth ahead of it.
+constexpr size_t kBacklog = kChangesPerAnswer / 2;
 constexpr size_t kMaxQueuedChanges = size_t{1} << 22;
 
 void DescribeEntry(const Entry& entry, wire::Changes::Change& message) {
@@ -60,7 +62,6 @@ void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire
   }
   subscriber.member = sync.member();
   subscriber.nodes = sync.nodes();
-  subscriber.lagging = false;
   Subscribe(subscriber, sync);
   Acknowledged(subscriber);
 
@@ -93,7 +94,10 @@ void Feed::StreamClosed(uint64_t stream) {
 }
 
 void Feed::Acknowledged(Subscriber& subscriber) {
-  const bool awaited = std::exchange(subscriber.acknowledged, subscriber.sent) < subscriber.awaited;
+  subscriber.acknowledged = subscriber.sent;
+  const bool awaited = !subscriber.awaited.empty();
+  while (!subscriber.awaited.empty() && subscriber.awaited.front().first <= subscriber.acknowledged)
+    subscriber.awaited.pop_front();
   std::vector<io::Callback> released;
   for (auto& [shard, subscription] : subscriber.shards) {
     if (subscription.progress == Progress::kSent) {
@@ -105,15 +109,13 @@ void Feed::Acknowledged(Subscriber& subscriber) {
     for (; !waiting.empty() && waiting.front().first <= subscriber.acknowledged; waiting.pop_front())
       released.push_back(std::move(waiting.front().second));
   }
-  subscriber.patience_timer->Cancel();
-  if (subscriber.acknowledged < subscriber.awaited) BePatient(subscriber);
+  BePatient(subscriber);
   for (const io::Callback& done : released) done();
 }
 
 void Feed::BePatient(Subscriber& subscriber) {
-  if (subscriber.patience_timer->pending()) return;
-  subscriber.patience_timer->Set(loop_.Now() + kPatience, [this, &subscriber] {
-    subscriber.lagging = true;
+  if (subscriber.awaited.empty()) return subscriber.patience_timer->Cancel();
+  subscriber.patience_timer->Set(subscriber.awaited.front().second, [this, &subscriber] {
     for (const auto& [shard, subscription] : subscriber.shards) on_change_(shard);
   });
 }
@@ -226,8 +228,8 @@ bool Feed::WaitFor(uint32_t shard, uint64_t member) {
   for (auto& [stream, subscriber] : std::views::reverse(subscribers_)) {
     if (subscriber.member != member) continue;
     const auto found = subscriber.shards.find(shard);
-    if (subscriber.lagging || found == subscriber.shards.end() ||
-        found->second.progress != Progress::kMirrored)
+    if (subscriber.IsLagging(loop_.Now()) || subscriber.queue.size() > kChangesPerAnswer ||
+        found == subscriber.shards.end() || found->second.progress != Progress::kMirrored)
       return false;
     found->second.waited_for = true;
     offered_.at(shard).standby = stream;
@@ -248,7 +250,7 @@ void Feed::StopWaiting(uint32_t shard) {
 
 bool Feed::KeepsUp(uint32_t shard) const {
   const auto standby = subscribers_.find(offered_.at(shard).standby);
-  if (standby == subscribers_.end() || standby->second.lagging) return false;
+  if (standby == subscribers_.end() || standby->second.IsLagging(loop_.Now())) return false;
   const auto subscription = standby->second.shards.find(shard);
   return subscription != standby->second.shards.end() && subscription->second.waited_for;
 }
@@ -278,10 +280,15 @@ void Feed::WhenMirrored(uint32_t shard, io::Callback done) {
 
   Subscriber& subscriber = standby->second;
   if (subscriber.acknowledged == subscriber.queued() && keeps_up) return done();
-  subscriber.awaited = subscriber.queued();
-  offered.waiting.emplace_back(subscriber.awaited, std::move(done));
+  offered.waiting.emplace_back(subscriber.queued(), std::move(done));
+  subscriber.awaited.emplace_back(subscriber.queued(), loop_.Now() + kPatience);
+  if (subscriber.awaited.size() == 1) BePatient(subscriber);
   Hurry(subscriber);
-  BePatient(subscriber);
+}
+
+bool Feed::IsBacklogged(uint32_t shard) const {
+  const auto standby = subscribers_.find(offered_.at(shard).standby);
+  return standby != subscribers_.end() && standby->second.queue.size() >= kBacklog;
 }
 
 size_t Feed::NodesOf(uint64_t member) const {

@@ -32,7 +32,8 @@ class Feed {
   void NoteKnown(uint32_t shard, NodeId node, bool known);
   void MarkNamed(std::vector<bool>& nodes) const;  // By such notes that have yet to be sent.
 
-  // Between these two, WhenMirrored waits for that member, even if it fails. False unless it has the shard.
+  // Between these two, WhenMirrored waits for that member, even if it fails. False unless it has the shard,
+  // and has little left to hear.
   bool WaitFor(uint32_t shard, uint64_t member);
   void StopWaiting(uint32_t shard);
   bool Waits(uint32_t shard) const { return offered_.at(shard).standby != 0; }
@@ -41,6 +42,8 @@ class Feed {
   bool IsInTheWay(uint32_t shard) const;
   // Calls `done` when the standby that is waited for, if there is one, has the changes so far.
   void WhenMirrored(uint32_t shard, io::Callback done);
+  // Whether that standby has so much to hear that work which nobody waits for should wait for it.
+  bool IsBacklogged(uint32_t shard) const;
 
   // Answers the calls that are being held. An answer shows the version of the map, so this is how an heir
   // learns at once that a shard has become its own.
@@ -73,14 +76,15 @@ class Feed {
     uint64_t enrolments = 0;      // and the roster's count then.
     uint64_t sent = 0;
     uint64_t acknowledged = 0;
-    uint64_t urgent = 0;                         // The last that should not wait,
-    uint64_t awaited = 0;                        // and the last that somebody waits for.
+    uint64_t urgent = 0;  // The last that should not wait.
+    // Those that somebody has waited for, and that it has yet to acknowledge, each with its deadline.
+    std::deque<std::pair<uint64_t, Time>> awaited;
     std::function<void(wire::Message)> respond;  // Set while a call is held.
     std::unique_ptr<io::Timer> hold_timer;
     std::unique_ptr<io::Timer> patience_timer;
-    bool lagging = false;
 
     uint64_t queued() const { return sent + queue.size(); }
+    bool IsLagging(Time now) const { return !awaited.empty() && now >= awaited.front().second; }
   };
   struct Offered {
     std::shared_ptr<const Index> index;

@@ -39,12 +39,8 @@ void Reconciler::Review(Entry& entry, Time when) {
     timer_->Set(when, InTurn(&Reconciler::ReviewDue));
 }
 
-// If a hundred shards each took a step in every turn of the loop, lookups would wait for them all, and the
-// nodes' responses would pile up in front of their heartbeats.
 io::Callback Reconciler::InTurn(void (Reconciler::*step)()) {
-  return [this, step] {
-    services_.background.Run(Services::kPasses, lifetime_.Guard([this, step] { (this->*step)(); }));
-  };
+  return [this, step] { catalog_.InTurn(lifetime_.Guard([this, step] { (this->*step)(); })); };
 }
 
 void Reconciler::ReviewDue() {
