@@ -33,10 +33,10 @@ void AddressChecks::Check(NodeInfo& node) {
 
 void AddressChecks::CheckOthers(const std::string& leaver, size_t needed, std::function<void(bool)> done) {
   std::map<std::string_view, NodeInfo*> by_domain;
-  const size_t count = roster_.nodes().size();
+  const size_t count = roster_.count_up();
   for (size_t i = 0, first = loop_.Random(); i < count && by_domain.size() < 2 * needed; ++i) {
-    NodeInfo& node = roster_.nodes()[(first % count + i) % count];
-    if (node.up() && node.answering() && !node.draining() && node.address() != leaver)
+    NodeInfo& node = roster_.up().Nth(first % count + i);
+    if (node.answering() && !node.draining() && node.address() != leaver)
       by_domain.try_emplace(node.heartbeat.domain(), &node);
   }
   if (by_domain.size() < needed) return done(false);

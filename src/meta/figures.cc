@@ -45,13 +45,12 @@ void AddUp(const wire::NamespaceFigures& figures, wire::NamespaceFigures& sum) {
 
 }  // namespace
 
-double RoomOverUse(const std::deque<NodeInfo>& nodes) {
+double RoomOverUse(const Roster::Nodes& nodes) {
   constexpr double kLastCopiesInAFullPool = 0.85;
   constexpr size_t kNodesSampled = 32;
   double memory = 0, in_memory = 0, disk = 0, on_disk = 0;
   for (size_t i = 0; i < nodes.size(); i += 1 + nodes.size() / kNodesSampled) {
-    const NodeInfo& node = nodes[i];
-    if (!node.up()) continue;
+    const NodeInfo& node = nodes.Nth(i);
     memory += kLastCopiesInAFullPool * static_cast<double>(node.heartbeat.memory());
     in_memory +=
         static_cast<double>(node.heartbeat.used() - std::min(node.heartbeat.used(), node.spare_bytes));

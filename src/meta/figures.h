@@ -22,6 +22,6 @@ class Figures {
 };
 
 // About how many times as many objects the nodes could hold, or 1 if they are full.
-double RoomOverUse(const std::deque<NodeInfo>& nodes);
+double RoomOverUse(const Roster::Nodes& nodes);
 
 }  // namespace rangewell::meta

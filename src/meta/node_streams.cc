@@ -100,7 +100,7 @@ bool NodeStreams::Enrol(uint64_t peer, const std::string& host, const wire::Node
   NodeInfo* node = parts_.roster.Enrol(heartbeat.address(), heartbeat.incarnation());
   if (node == nullptr) return false;
   if (node->up()) close_(peer_of_[node->id], "it has opened a newer stream");
-  peer_of_.resize(parts_.roster.nodes().size());
+  peer_of_.resize(parts_.roster.id_limit());
   peer_of_[node->id] = peer;
   Stream& stream = streams_.at(peer);
   stream.node = node;

@@ -144,13 +144,13 @@ void Server::DescribeTo(const access::Grant& grant, std::function<void(wire::Des
 
 // Monitors ask often, and in a pool of hundreds of nodes one pass over them all would be the lookups' tail.
 void Server::ContinueInquiry(const std::shared_ptr<Inquiry>& inquiry) {
-  const size_t end = std::min(roster_.nodes().size(), inquiry->next + inquiry->step);
+  const size_t end = std::min(roster_.id_limit(), inquiry->next + inquiry->step);
   for (; inquiry->next < end; ++inquiry->next) {
     const NodeInfo& node = roster_[inquiry->next];
     if (node.up()) inquiry->figures.Add(node);
     if (IsListed(node)) DescribeNode(node, *inquiry->nodes.Add());
   }
-  if (end < roster_.nodes().size())
+  if (end < roster_.id_limit())
     return shards_->background().Run(Services::kPasses, [this, inquiry] { ContinueInquiry(inquiry); });
   --inquiries_;
   wire::Description description = Describe();

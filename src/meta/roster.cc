@@ -66,7 +66,7 @@ bool Roster::IsOverdue(const NodeInfo& node) const {
 std::vector<uint64_t> Roster::Heard() const {
   const Time now = loop_.Now();
   std::vector<uint64_t> heard;
-  for (const NodeInfo& node : nodes_) {
+  for (const NodeInfo& node : up_) {
     if (Hears(node, now)) heard.push_back(node.name_hash);
   }
   std::ranges::sort(heard);
@@ -150,8 +150,7 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run, bool logged
   // A node picks its own incarnation, and so could pass for another run, or for the nameless.
   const uint64_t name_hash = HashOf(address, run);
   if (name_hash == kNameless || by_name_hash_.contains(name_hash)) return nullptr;
-  if (!logged &&
-      (nodes_.size() - free_.size() >= kMaxNodes || address.empty() || address.size() > kMaxAddressBytes))
+  if (!logged && (enrolled_.size() >= kMaxNodes || address.empty() || address.size() > kMaxAddressBytes))
     return nullptr;
 
   if (free_.empty()) {
@@ -160,6 +159,7 @@ NodeInfo* Roster::Enrol(const std::string& address, Incarnation run, bool logged
   }
   const NodeId id = by_address_[address].emplace_back(free_.extract(free_.begin()).value());
   NodeInfo& node = nodes_[id] = {.id = id};
+  enrolled_.Add(node);
   ++enrolments_;
   node.heartbeat.set_address(address);
   node.heartbeat.set_incarnation(run);
@@ -178,6 +178,7 @@ void Roster::Release(NodeInfo& node) {
   by_incarnation_.erase(node.incarnation());
   by_name_hash_.erase(node.name_hash);
   succeeded_.erase(node.id);
+  enrolled_.Remove(node);
   free_.insert(node.id);
   std::vector<NodeId>& runs = by_address_.at(address);
   std::erase(runs, node.id);
@@ -250,7 +251,7 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
   succeeded_.erase(node.id);
   EndRestartAt(node.address());
   ++node.stream;
-  ++count_up_;
+  up_.Add(node);
   ++changes_;
   node.started = loop_.Now() - std::chrono::microseconds(std::min(uptime_us, kLongestUptimeMicros));
   node.host = host;
@@ -284,7 +285,7 @@ void Roster::Disconnected(NodeInfo& node) {
   node.heartbeat_at =
       std::max(node.heartbeat_at, std::min(loop_.Now(), std::exchange(node.presumed_until, kLongAgo)));
   node.may_rest = false;
-  --count_up_;
+  up_.Remove(node);
   ++changes_;
   node.down_since = loop_.Now();
   node.pending_uses = {};

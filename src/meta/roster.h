@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/replica_set.h"
 #include "meta/index/pending_uses.h"
+#include "meta/node_set.h"
 #include "wire/channel.h"
 
 namespace rangewell::meta {
@@ -113,6 +114,8 @@ struct NodeInfo {
 
 class Roster {
  public:
+  using Nodes = NodeSet<NodeInfo>;
+
   explicit Roster(io::Loop& loop) : loop_(loop), started_(loop.Now()) {}
 
   // A healthy node may take this long to give up a dead stream to this server, and to open another.
@@ -171,10 +174,12 @@ class Roster {
   void Release(NodeInfo& node);
   uint64_t enrolments() const { return enrolments_; }
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
-  std::deque<NodeInfo>& nodes() { return nodes_; }
+  size_t id_limit() const { return nodes_.size(); }  // Every id is below it. It never falls.
+  const Nodes& nodes() const { return enrolled_; }
+  const Nodes& up() const { return up_; }
 
   const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
-  size_t count_up() const { return count_up_; }
+  size_t count_up() const { return up_.size(); }
   uint64_t changes() const { return changes_; }  // Nodes have come up or gone down so often.
   uint64_t goodbyes() const { return goodbyes_; }
   size_t hosts() const { return by_host_.size(); }
@@ -212,7 +217,9 @@ class Roster {
   Time last_heartbeat_ = kLongAgo;
   Time informed_since_ = kNever;
   Time renewals_read_ = kLongAgo;
-  std::deque<NodeInfo> nodes_;
+  std::deque<NodeInfo> nodes_;  // By id, with those that are free.
+  Nodes enrolled_;
+  Nodes up_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::unordered_map<uint64_t, Time> heard_elsewhere_;  // By the hash of its name, if it was not up here.
   std::unordered_map<uint64_t, NodeId> by_name_hash_;
@@ -223,7 +230,6 @@ class Roster {
   uint64_t enrolments_ = 0;
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
-  size_t count_up_ = 0;
   uint64_t changes_ = 0;
   uint64_t goodbyes_ = 0;
   uint64_t max_memory_ = 0;

@@ -33,7 +33,8 @@ class Server {
   ledger::Space ledger_space() const { return ledger_.space(); }
   const Membership& membership() const { return *membership_; }
   const Grants& grants() const { return *grants_; }
-  const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
+  const Roster::Nodes& nodes() const { return roster_.nodes(); }
+  size_t id_limit() const { return roster_.id_limit(); }
   // False from when it gives the key's shard up, which may be long before the map says so.
   bool Owns(const std::string& key) const { return shards_->Owns(key); }
   // Whether it owns the key's shard, and has taken that node's whole inventory of it.

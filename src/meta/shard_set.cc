@@ -64,7 +64,7 @@ ShardSet::ShardSet(io::Loop& loop, const Config& config, ledger::Ledger& ledger,
 double ShardSet::RoomInObjects() const {
   size_t objects = 0;
   ForEach([&](const Shard& shard) { objects += shard.objects(); });
-  return static_cast<double>(objects) * RoomOverUse(services_.roster.nodes());
+  return static_cast<double>(objects) * RoomOverUse(services_.roster.up());
 }
 
 void ShardSet::FollowMap() {
@@ -374,7 +374,7 @@ void ShardSet::EndInventories(NodeInfo& node, const std::map<uint32_t, Shard*>& 
 
 // An entry may still have a copy on such a node, until the inventory of the next to have its id.
 void ShardSet::Release(std::vector<NodeId> nodes) {
-  std::vector<bool> in_use(services_.roster.nodes().size());
+  std::vector<bool> in_use(services_.roster.id_limit());
   services_.lists.MarkNamed(in_use);
   const auto named = [&](NodeId node) {
     return in_use[node] || services_.grants.PlaceOf(node) != Grants::kStranger;

@@ -38,7 +38,7 @@ json Nodes(const wire::Description& description) {
   return nodes;
 }
 
-json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& visitor) {
+json HotObjects(const meta::Roster::Nodes& nodes, const access::Grant& visitor) {
   struct Heat {
     const wire::NodeHeartbeat::Hot* object = nullptr;
     uint64_t reads = 0;

@@ -275,7 +275,7 @@ const Catalog::Findings& Catalog::Survey() const {
       now < taken_over() + kLeaseWait &&
       std::ranges::any_of(roster.nodes(), [&](const NodeInfo& node) { return AwaitsDrive(node, now); });
   // Half of a quiet shard's lookups come here, so it touches no node's record while all are known.
-  for (NodeId node = 0, count = roster.nodes().size(); node < count; ++node) {
+  for (const NodeId node : roster.nodes().ids()) {
     if (index().Knows(node) || attached(node)) continue;
     if (std::max(places.PlaceOf(node), nameless) != Places::kStranger) Count(node, survey_.unknown);
   }

@@ -151,7 +151,8 @@ void Feed::Answer(Subscriber& subscriber) {
 
 void Feed::NameNodes(Subscriber& subscriber, wire::Changes& changes) const {
   if (std::exchange(subscriber.enrolments, roster_.enrolments()) == roster_.enrolments()) return;
-  for (const NodeInfo& node : roster_.nodes()) {
+  for (NodeId id = 0; id < roster_.id_limit(); ++id) {  // A standby takes no number that follows a gap.
+    const NodeInfo& node = roster_[id];
     if (node.id < subscriber.named.size() && subscriber.named[node.id] == node.name_hash) continue;
     subscriber.named.resize(std::max<size_t>(subscriber.named.size(), node.id + 1));
     subscriber.named[node.id] = node.name_hash;
@@ -174,8 +175,8 @@ void Feed::ContinueCopies(Subscriber& subscriber, wire::Changes& changes) {
       };
       subscription.copied_to = index.ForSome(subscription.copied_to, full - changes.changes_size(), add);
       if (subscription.copied_to) continue;
-      for (const NodeInfo& node : roster_.nodes())
-        Describe({.shard = shard, .node = node.id, .known = index.Knows(node.id)}, *changes.add_changes());
+      for (NodeId node = 0; node < roster_.id_limit(); ++node)
+        Describe({.shard = shard, .node = node, .known = index.Knows(node)}, *changes.add_changes());
       subscription.progress = Progress::kCopied;
     }
     if (subscription.progress != Progress::kCopied) continue;

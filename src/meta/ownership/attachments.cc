@@ -38,8 +38,8 @@ size_t Attachments::CountFrom(Attachment::State state) const {
 }
 
 void Attachments::Prompt(Attachment::State state) const {
-  for (const NodeInfo& node : services_.roster.nodes()) {
-    if (node.up() && StateOf(node.id) == state) services_.heartbeat_soon(node.id);
+  for (const NodeId node : services_.roster.up().ids()) {
+    if (StateOf(node) == state) services_.heartbeat_soon(node);
   }
 }
 
@@ -122,9 +122,10 @@ bool Attachments::GatherWitnesses(size_t needed, size_t more) {
   const uint64_t index = log_.landed().position().index();
   size_t reported = 0;
   size_t witnesses = 0;
-  for (size_t i = 0, first = next_witness_; i < by_node_.size() && witnesses < needed; ++i) {
-    const auto node = static_cast<NodeId>((first + i) % by_node_.size());
-    const Attachment& attachment = by_node_[node];
+  const std::vector<NodeId>& up = services_.roster.up().ids();
+  for (size_t i = 0, first = next_witness_; i < up.size() && witnesses < needed; ++i) {
+    const NodeId node = up[(first + i) % up.size()];
+    const Attachment& attachment = (*this)[node];
     if (attachment.state < Attachment::kReported) continue;
     ++reported;
     witnesses += attachment.mark_held >= index ? 1 : 0;
@@ -133,7 +134,7 @@ bool Attachments::GatherWitnesses(size_t needed, size_t more) {
       --more;
       services_.heartbeat_soon(node);
     } else if (attachment.mark_held < index) {
-      next_witness_ = node + 1;  // It is slow, so later entries begin with others.
+      next_witness_ = first + i + 1;  // It is slow, so later entries begin with others.
     }
   }
   return witnesses >= std::min(needed, reported) && GatherMember();
@@ -148,8 +149,8 @@ bool Attachments::GatherMember() {
   const uint64_t index = log_.landed().position().index();
   const ViewLog* views = services_.grants.counted();
   std::vector<NodeId> in_touch;
-  for (NodeId node = 0; views != nullptr && node < by_node_.size(); ++node) {
-    if (by_node_[node].state < Attachment::kReported ||
+  for (const NodeId node : services_.roster.up().ids()) {
+    if (views == nullptr || StateOf(node) < Attachment::kReported ||
         !views->latest().HasMember(services_.roster[node].name_hash))
       continue;
     if (by_node_[node].mark_held >= index) return true;

@@ -90,7 +90,7 @@ Places::Moves Places::Advance() {
   PassThoseBelowBase();
   Moves moves;
   if (std::exchange(looked_at_, changes()) == changes()) return moves;
-  noted_.resize(services_.roster.nodes().size());
+  noted_.resize(services_.roster.id_limit());
   for (const NodeInfo& node : services_.roster.nodes()) {
     // One that is attached holds nothing up, whatever the views say.
     const Place place = attachments_.StateOf(node.id) == Attachment::kSynced ? kMember : PlaceOf(node.id);

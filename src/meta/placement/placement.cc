@@ -82,7 +82,7 @@ class Chooser {
 
   bool PoolHasAmpleRoom() const {
     double all = 0, with_room = 0;
-    for (const NodeInfo& node : roster_.nodes()) {
+    for (const NodeInfo& node : roster_.up()) {
       if (!CanTake(node, vacancies_.size)) continue;
       all += static_cast<double>(node.heartbeat.memory());
       with_room += MustEvict(node) ? 0 : static_cast<double>(node.heartbeat.memory());
@@ -98,9 +98,9 @@ class Chooser {
   }
 
   NodeInfo* Draw() {
-    auto& nodes = roster_.nodes();
-    for (int tries = 0; tries < kBlindTries && roster_.max_memory() > 0; ++tries) {
-      NodeInfo& node = nodes[loop_.Random() % nodes.size()];
+    const Roster::Nodes& nodes = roster_.up();
+    for (int tries = 0; tries < kBlindTries && nodes.size() > 0 && roster_.max_memory() > 0; ++tries) {
+      NodeInfo& node = nodes.Nth(loop_.Random());
       if (loop_.Random() % roster_.max_memory() < node.heartbeat.memory() && Suits(node)) return &node;
     }
     NodeInfo* drawn = nullptr;

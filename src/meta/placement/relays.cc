@@ -82,7 +82,7 @@ bool Relays::NeedsMore(Entry& entry, uint32_t known_relays) {
 
 // The reader's own node costs no further link. Failing that, any other spreads the load.
 NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
-  std::vector<bool> taken(services_.roster.nodes().size());
+  std::vector<bool> taken(services_.roster.id_limit());
   for (const Copy& copy : entry.copies) taken[copy.node] = copy.state != Copy::kGone;
   auto suits = [&](const NodeInfo& node) {
     return !taken[node.id] && !node.displaced && !node.draining() && catalog_.attached(node.id) &&
@@ -92,7 +92,7 @@ NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
     if (suits(*own)) return own;
   }
   std::vector<NodeInfo*> others;
-  for (NodeInfo& node : services_.roster.nodes()) {
+  for (NodeInfo& node : services_.roster.up()) {
     if (suits(node)) others.push_back(&node);
   }
   return others.empty() ? nullptr : others[services_.loop.Random() % others.size()];
@@ -100,7 +100,7 @@ NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
 
 // The shallowest source that has room for another.
 const Copy* Relays::ChooseParent(const Entry& entry) const {
-  std::vector<int> fed(services_.roster.nodes().size());
+  std::vector<int> fed(services_.roster.id_limit());
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kRelay && services_.roster[copy.node].up()) ++fed[copy.parent];
   }

@@ -57,7 +57,7 @@ bool Suits(const Catalog& catalog, const NodeInfo& node, const Entry& entry,
 }  // namespace
 
 bool HasRoomFor(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {
-  return std::ranges::any_of(catalog.services().roster.nodes(),
+  return std::ranges::any_of(catalog.services().roster.up(),
                              [&](const NodeInfo& node) { return Suits(catalog, node, entry, beside); });
 }
 
@@ -73,7 +73,7 @@ bool MayRegainRoomFor(const Catalog& catalog, const Entry& entry, const std::vec
 }
 
 bool OnlyDoubtedNodesSuit(const Catalog& catalog, const Entry& entry, const std::vector<NodeInfo*>& beside) {
-  return std::ranges::none_of(catalog.services().roster.nodes(), [&](const NodeInfo& node) {
+  return std::ranges::none_of(catalog.services().roster.up(), [&](const NodeInfo& node) {
     return !node.doubted(catalog.services().loop.Now()) && Suits(catalog, node, entry, beside);
   });
 }
@@ -86,7 +86,7 @@ NodeInfo* ChooseRepairTarget(const Catalog& catalog, const Entry& entry, const s
   const Time now = services.loop.Now();
   const uint64_t size = entry.size;
   Fit best = Fit::kNone;
-  for (const NodeInfo& node : services.roster.nodes()) {
+  for (const NodeInfo& node : services.roster.up()) {
     if (Suits(catalog, node, entry, beside)) best = std::min(best, NextFitOn(node, size, now));
     if (best == Fit::kAmple) break;
   }

@@ -119,8 +119,7 @@ bool Grants::Count() {
   size_t witnesses = 0;
   bool member_is_up = false;
   bool member_has_it = false;
-  for (const NodeInfo& node : roster_.nodes()) {
-    if (!node.up()) continue;
+  for (const NodeInfo& node : roster_.up()) {
     const bool witness = IsWitness(node);
     witnesses += witness ? 1 : 0;
     if (!member_has_it && (witness || !member_is_up) && before.HasMember(node.name_hash)) {
@@ -139,13 +138,13 @@ bool Grants::Count() {
 void Grants::AskWitnesses() {
   if (counted_ == settled_ || !MayAct() || roster_.count_up() == 0) return;
   const View& before = (counted_ ? counted_ : settled_)->latest();
-  const size_t count = roster_.nodes().size();
+  const size_t count = roster_.count_up();
   size_t asked = 0;
   bool member_asked = false;
   for (size_t i = 0, first = loop_.Random() % count; i < count && (asked < kWitnesses || !member_asked);
        ++i) {
-    const NodeInfo& node = roster_[static_cast<NodeId>((first + i) % count)];
-    if (!node.up() || IsWitness(node)) continue;
+    const NodeInfo& node = roster_.up().Nth(first + i);
+    if (IsWitness(node)) continue;
     const bool member = before.HasMember(node.name_hash);
     if (asked >= kWitnesses && !member) continue;
     ++asked;
@@ -156,7 +155,7 @@ void Grants::AskWitnesses() {
 }
 
 void Grants::Recount() {
-  std::vector<Record> records(roster_.nodes().size());
+  std::vector<Record> records(roster_.id_limit());
   Record nameless;
   for (const ViewLog* log : {counted_.get(), latest_.get()}) {
     if (log == nullptr) continue;
@@ -165,7 +164,7 @@ void Grants::Recount() {
       if (node == nullptr && hash != kNameless)
         node = roster_.Enrol(run.name.address(), run.name.incarnation(), /*logged=*/true);
       RW_CHECK(node != nullptr || hash == kNameless);
-      records.resize(roster_.nodes().size());
+      records.resize(roster_.id_limit());
       Record& record = hash == kNameless ? nameless : records[node->id];
       Merge(run, record);
       if (log != latest_.get()) continue;

@@ -33,7 +33,7 @@ void Polls::Begin() {
   number_ = loop_.Random();
   log_ = membership_.views().latest();
   votes_needed_ = log_->latest().VotesToPass();
-  voters_.assign(roster_.nodes().size(), {});
+  voters_.assign(roster_.id_limit(), {});
   for (const NodeInfo& node : roster_.nodes()) {
     if (!node.up()) continue;
     voters_[node.id] = {node.stream, node.heartbeat.clock_ns(), node.heartbeat_at};

@@ -30,7 +30,7 @@ class NewRuns : public Story {
 
   size_t LargestRoster() {
     size_t largest = 0;
-    for (const Program& meta : sim->metas()) largest = std::max(largest, meta.meta->nodes().size());
+    for (const Program& meta : sim->metas()) largest = std::max(largest, meta.meta->id_limit());
     return largest;
   }
 };
@@ -179,6 +179,20 @@ TEST_P(NewRuns, ACrashLoopFillsNoRosterAndNoLog) {
   sim->Resume(away);
   sim->RunFor(3s);
   EXPECT_CODE(Read("k"), kOk);
+}
+
+// Each put and each tick passes over the nodes, and must not pay for runs that are long gone.
+TEST_P(NewRuns, NoPassVisitsARunThatHasDeparted) {
+  Begin({.shards = 2});
+  Program& node = sim->nodes()[1];
+  for (int i = 0; i < 40; ++i) {
+    sim->Stop(node);
+    Until([&] { return !node.running(); });
+    sim->Start(node);
+    sim->RunFor(300ms);
+  }
+  sim->RunFor(3min);
+  for (const Program& meta : sim->metas()) EXPECT_EQ(meta.meta->nodes().size(), 4);
 }
 
 // The standby must not take a node for the one that had its number, or it would lose track of its copies.
