@@ -226,7 +226,13 @@ bool Catalog::IsThereToRemove(const Entry& entry) const {
 Time Catalog::SilentAt(const NodeInfo& node) const {
   const Roster& roster = services_.roster;
   if (tenure_.places().IsForgotten(node.id)) return kLongAgo;
-  if (index().Knows(node.id) && SuccessorIsListing(node)) return services_.loop.Now() + kLease;
+  if (SuccessorIsListing(node)) {
+    // If the index does not know this run, the successor is awaited for its own sake once it has reported.
+    const NodeInfo& successor = *services_.roster.SuccessorOf(node);
+    if (index().Knows(node.id) ||
+        (!successor.was_long_unheard && tenure_.attachments().StateOf(successor.id) < Attachment::kReported))
+      return services_.loop.Now() + kLease;
+  }
   if (tenure_.places().PlaceOf(node.id) == Places::kMember)
     return std::max(roster.SilentForALeaseAt(node), assigned_ + kLeaseWait);
   return node.stream > 0 || tenure_.places().HasResigned(node.id)
