@@ -65,7 +65,8 @@ void AddServer(meta::Server& server, const wire::Description& description, const
                 description.awaited_servers_size(),
                 {{"addresses", fmt::to_string(fmt::join(description.awaited_servers(), " "))}});
   metrics.Counter("log_entries_total", "Entries written to the shards' logs.", stats.log_entries);
-  metrics.Counter("tombstones_total", "Changes that were logged for nodes that are away.", stats.tombstones);
+  metrics.Counter("tombstones_total", "Removes, and puts that were logged for nodes that are away.",
+                  stats.tombstones);
   metrics.Counter("lease_renewals_total", "Nodes whose leases a poll renewed in an owner's place.",
                   server.lease_renewals());
   metrics.Counter("cold_takeovers_total", "Shards taken over without a mirror.", stats.cold_takeovers);

@@ -130,8 +130,8 @@ BUGS = [
     Bug(
         "a remove that doesn't wait for an earlier owner's leases",
         "src/meta/views/closings.cc",
-        "closing.servers_out + kLeaseWait",
-        "closing.servers_out",
+        "quiet->second.since + kLeaseWait",
+        "quiet->second.since",
     ),
     Bug(
         "a new owner that takes a silent node to hold nothing",
@@ -375,7 +375,7 @@ BUGS = [
     Bug(
         "a lost object: a crash loop crowds an absent node out of the log",
         "src/meta/views/keeper.cc",
-        "2 * CountAbsent(*log) > MostAbsent(*log)",
+        "IsCrowded(*log)",
         "false",
     ),
     Bug(
@@ -820,14 +820,14 @@ BUGS = [
     Bug(
         "the log: a remove leaves no tombstone",
         "src/meta/index/retirements.cc",
-        "if (!unheard.passed_by) return finish();",
+        "if (of_clear && !unheard.passed_by) return finish();",
         "if (retirement.decided) return finish();",
     ),
     Bug(
         "the log: a remove that finds nothing leaves no tombstone",
         "src/meta/index/retirements.cc",
-        "if (!unheard.passed_by) return done();",
-        "if (!unheard.leased) return done();",
+        "if (unheard.leased) return wait();",
+        "return unheard.leased ? wait() : done();",
     ),
     Bug(
         "the log: a put's tombstone does not commit its prepared replicas",
@@ -988,8 +988,8 @@ BUGS = [
     Bug(
         "leases: a view closes once one of its servers has left it",
         "src/meta/views/closings.cc",
-        "if (unheard.empty()) return others_done;",
-        "if (unheard.size() < view.servers.size()) return others_done;",
+        "if (unheard.empty()) return leases_over;",
+        "if (unheard.size() < view.servers.size()) return leases_over;",
     ),
     Bug(
         "leases: a view is retired while its last renewal runs",
@@ -1167,12 +1167,6 @@ BUGS = [
         "src/meta/index/listing.cc",
         "unknown.awaited || unknown.stuck",
         "unknown.stuck",
-    ),
-    Bug(
-        "disks: a remove leaves no tombstone for a disk",
-        "src/meta/ownership/checkpoints.cc",
-        "(indexed ||",
-        "(false ||",
     ),
     Bug(
         "disks: an owner keeps no drop notes",

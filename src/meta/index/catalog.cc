@@ -325,8 +325,7 @@ std::optional<wire::Message> Catalog::Refusal(const Unheard& unheard) const {
   if (unheard.passed_by && tenure_.tombstones().full()) {
     return wire::ResponseMessage(
         wire::BUSY,
-        "the ledger has no room to note the change for nodes that are away: change fewer keys a second, "
-        "raise "
+        "the ledger has no room to note the change: change fewer keys a second, raise "
         "etcd's --quota-backend-bytes, or `rangewell forget` the nodes that are dead");
   }
   return std::nullopt;

@@ -100,8 +100,7 @@ class Catalog {
   bool SuccessorIsListing(const NodeInfo& node) const;
   // As UnheardOf, for a change. That also waits for the floor, which rises if this is called each second.
   Unheard UnheardForChange(const Entry* entry) const;
-  // The same for a change that has a tombstone of its own, and so also passes by the disks that may name an
-  // earlier version.
+  // The same for a put, which also passes by the disks and the receipts that may name an earlier version.
   Unheard UnheardForChange(std::string_view key, const Entry* entry) const;
   // Why a change cannot begin, if waiting a moment will not help.
   std::optional<wire::Message> Refusal(const Unheard& unheard) const;

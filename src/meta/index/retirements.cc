@@ -18,7 +18,8 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
   Entry* entry = catalog_.Find(remove.key());
   if (entry != nullptr && entry->phase < Entry::kLive)
     return respond(wire::ResponseMessage(wire::RETRY, "the key is being written"));
-  const Catalog::Unheard unheard = catalog_.UnheardForChange(remove.key(), entry);
+  Catalog::Unheard unheard = catalog_.UnheardForChange(entry);
+  unheard.passed_by = true;
   if (auto refusal = catalog_.Refusal(unheard)) return respond(std::move(*refusal));
   const auto wait = [&] {
     respond(wire::ResponseMessage(wire::RETRY, "a node that may hold the key has not been heard from"));
@@ -56,7 +57,6 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
   if (entry != nullptr && (!remove.has_version() || entry->version == wire::VersionOf(remove.version())))
     return Retire(*entry, entry->key, catalog_.tenure().NextStamp(), std::move(done));
   if (unheard.leased) return wait();
-  if (!unheard.passed_by) return done();
   catalog_.tenure().tombstones().Add(remove.key(), before, /*of_put=*/false, std::move(done));
 }
 
@@ -98,14 +98,13 @@ void Retirements::Advance(Retirement& retirement) {
   SendDrops(entry);
   const bool dropping = std::ranges::any_of(
       entry.copies, [&](const Copy& copy) { return copy.state != Copy::kGone && catalog_.Reaches(copy); });
-  // For disks, a clear has one tombstone at its end.
-  const Catalog::Unheard unheard = retirement.key == entry.key ? catalog_.UnheardForChange(entry.key, &entry)
-                                                               : catalog_.UnheardForChange(&entry);
+  const Catalog::Unheard unheard = catalog_.UnheardForChange(&entry);
   if (dropping || unheard.leased || !services_.membership.confirmed()) return AdvanceAllIn(kLookAgainAfter);
 
   retirement.decided = true;
   auto finish = lifetime_.Guard([this, key = entry.key] { Finish(key); });
-  if (!unheard.passed_by) return finish();
+  const bool of_clear = retirement.key != entry.key;  // Which has one tombstone at its end.
+  if (of_clear && !unheard.passed_by) return finish();
   catalog_.tenure().tombstones().Add(retirement.key, retirement.before, /*of_put=*/false, std::move(finish));
 }
 

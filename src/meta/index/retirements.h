@@ -10,7 +10,8 @@
 namespace rangewell::meta {
 
 // A remove is answered once each node that may hold the version has dropped it, or has lost its lease and
-// will find a tombstone before it gets another.
+// will find a tombstone before it gets another. It always logs one, for holders of which the pool knows
+// nothing yet, such as a node that an operator has just had kept.
 class Retirements {
  public:
   explicit Retirements(Catalog& catalog) : catalog_(catalog), services_(catalog.services()) {}

@@ -574,7 +574,7 @@ TEST_P(Disks, OneThatIsTooOldCostsNoKeptMemoryThoughTheCheckpointHasPassedThatTo
   EXPECT_TRUE(node.Holds(Latest("in memory").version));
 }
 
-// The pool has no disks while it removes the object, so nothing calls for a tombstone.
+// The pool has no disks meanwhile, so a put of either key would have left no tombstone.
 TEST_P(Disks, DoNotVouchForTheMemoryOfAForgottenNode) {
   BeginWithOneCopy();
   for (Program& node : sim->nodes()) sim->Kill(node), node.media.clear(), sim->Start(node);
@@ -582,17 +582,17 @@ TEST_P(Disks, DoNotVouchForTheMemoryOfAForgottenNode) {
   Client(0).client->ForgetAsync("absent", {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
   sim->RunFor(kCheckpointed);
   Put("in memory", /*replicas=*/3);
-  const Version removed = Latest("in memory").version;
+  Put("unchanged", /*replicas=*/3);
+  const Version removed = Latest("in memory").version, unchanged = Latest("unchanged").version;
   SwapDisks(*holder, backup);
   sim->RunFor(kCheckpointed);
   Client(0).client->ForgetAsync(holder->address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
   sim->RunFor(kCheckpointed);
-  const uint64_t tombstones = Total(&Stats::tombstones);
   EXPECT_TRUE(Remove("in memory").yes);
-  EXPECT_EQ(Total(&Stats::tombstones), tombstones);
   sim->Resume(*holder);
   AwaitLease(*holder);
   EXPECT_FALSE(holder->node->store().Find(removed));
+  EXPECT_FALSE(holder->node->store().Find(unchanged));
 }
 
 TEST_P(Disks, MayBeLeftOutOfOneStart) {

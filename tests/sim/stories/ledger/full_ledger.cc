@@ -155,7 +155,7 @@ TEST_P(Story, RecordsOfAnEarlierReleaseKeepNoPutOutWhileTheyAreSwept) {
   EXPECT_EQ(CellsUnder(*sim, meta::keys::kOldRecords) + CellsUnder(*sim, meta::keys::kOldRegistries), 0);
 }
 
-TEST_P(Story, ChangesLogNothingWhileEveryNodeIsInTouch) {
+TEST_P(Story, OnlyRemovesAreLoggedWhileEveryNodeIsInTouch) {
   Begin();
   sim->RunFor(15s);  // The first views are retired.
   sim->ledger().space = {.quota = kTinyQuota};
@@ -163,7 +163,7 @@ TEST_P(Story, ChangesLogNothingWhileEveryNodeIsInTouch) {
   EXPECT_EQ(Flood(*sim, 80), 80);
   EXPECT_TRUE(Put("k").yes && Remove("k").yes && Put("k").yes);
   sim->RunFor(15s);
-  EXPECT_EQ(Total(&meta::Stats::log_entries), entries);
+  EXPECT_EQ(Total(&meta::Stats::log_entries), entries + 1);
   sim->ledger().space = {};
 }
 

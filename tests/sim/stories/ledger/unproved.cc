@@ -1,5 +1,6 @@
 // Replicas that nothing proves are neither served nor dropped, until an operator says which.
 #include "stories/ledger/lost_ledger.h"
+#include "wire/absent_nodes.h"
 #include "wire/figures.h"
 
 namespace rangewell::sim {
@@ -105,6 +106,22 @@ class Unproved : public LostLedger {
 };
 
 INSTANTIATE_TEST_SUITE_P(, Unproved, testing::Range(1, 5), testing::PrintToStringParamName());
+
+// The pool awaits no node, and the one that is kept has yet to hear of the order.
+TEST_P(Unproved, ARemoveJustAfterAnOrderToKeepThemIsNotUndone) {
+  BeginWithAHolder();
+  ASSERT_TRUE(sim->Forget(std::string(wire::kAbsentNodes)).ok());
+  sim->RunFor(30s);
+  Slow(sim->metas()[0].id(), sleeper->id(), 300ms);
+  ASSERT_TRUE(sim->Recover(meta::RecoveryOptions::kKeep).ok());
+  sim->Pause(*sleeper);
+  ASSERT_TRUE(sleeper->StaysOut());
+  EXPECT_CODE(Remove("k"), kOk);
+  Heal();
+  sim->Resume(*sleeper);
+  Until([&] { return Served(other); });
+  EXPECT_FALSE(Has(version));
+}
 
 TEST_P(Unproved, AreMissesWhileTheirNodeRestartsAndStayOutAfterwards) {
   BeginWithAHolder();

@@ -253,13 +253,12 @@ TEST_P(Witnesses, ALostRemoveAmongManyIsNotUndone) {
   Return();
 }
 
-TEST_P(Witnesses, NorIsOneThatLeftNoTombstoneForAForgottenNode) {
+TEST_P(Witnesses, NorIsOneThatPassedAForgottenNodeBy) {
   BeginWithASleeper();
   LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(sim->Forget("absent").ok());
   sim->RunFor(10s);
   ASSERT_TRUE(Remove("removed").yes);
-  ASSERT_TRUE(Head("removed").tombstones().empty());
   GoBackTo(std::move(before));
   Return();
 }
@@ -282,7 +281,6 @@ TEST_P(Witnesses, NorIfThePoolHasSinceGotItsFirstDisk) {
   ASSERT_TRUE(sim->Forget("absent").ok());
   sim->RunFor(10s);
   ASSERT_TRUE(Remove("removed").yes);
-  ASSERT_TRUE(Head("removed").tombstones().empty());
   sim->Kill(sim->nodes()[1]), sim->nodes()[1].media = disks, sim->Start(sim->nodes()[1]);
   Until([&] { return Head("k").has_checkpoint(); });
   const Stamp checkpoint = wire::StampOf(Head("k").checkpoint());

@@ -189,7 +189,8 @@ TEST_P(Clones, OneThatAnotherServerHearsIsNotForgotten) {
   EXPECT_CODE(Read("kept"), kOk);
 }
 
-// A known issue. The server gets just what it would if the original had dialed again.
+// A known issue. The server gets just what it would if the original had dialed again. That serves on until it
+// next lists what it has.
 TEST_P(Clones, ButTwoCopiesOfOneRunStillPassForOne) {
   BeginWithTheOriginal();
   node::KeptMemory copy;
@@ -197,6 +198,9 @@ TEST_P(Clones, ButTwoCopiesOfOneRunStillPassForOne) {
     for (const io::Descriptor& descriptor : memory) copy.push_back(descriptor.Duplicate());
   });
   Until([&] { return original().paused(); });
+  sim->Resume(original());
+  Until([&] { return HasLease(); });
+  CutFromMetas(original());
   sim->on_replica = [](Program&, const node::ReplicaEvent&) {};  // The checks know of no such replica.
   StartTheClone();
   sim->Kill(*clone);
@@ -204,10 +208,11 @@ TEST_P(Clones, ButTwoCopiesOfOneRunStillPassForOne) {
   sim->Resume(*clone);
   sim->RunFor(1s);
   EXPECT_TRUE(Remove("k").yes);
+  KNOWN_ISSUE(!(original().Holds(version) && HasLease()));
   BringTheOriginalBack();
-  KNOWN_ISSUE(!original().Holds(version));
+  Until([&] { return !original().Holds(version); });
   CheckRecovery(*sim, {});
-  KnownViolation("holds a stray");
+  KnownViolation("with every key removed");
 }
 
 }  // namespace

@@ -26,6 +26,15 @@ class Leases : public Story {
     sim->RunFor(12s);  // The first views are retired.
   }
 
+  // Ends the holder's version without a remove, which always logs a tombstone, and leaves no later one.
+  void ReplaceAndLoseTheObject() {
+    EXPECT_TRUE(Put("k", /*replicas=*/1).yes);
+    Program& other = *Holders("k").at(0);
+    sim->Stop(other);
+    Until([&] { return !other.running(); });
+    sim->Start(other);
+  }
+
   void LoseARemoveThatOnlyLateNodesKnow();
   bool Served() { return holder->Holds(version) && HasLease(*holder); }
   void ExpectNeverServed() {
@@ -399,8 +408,9 @@ TEST_P(Leases, ANodeThatSaysGoodbyeCostsNoWaitAndNoTombstone) {
   if (GetParam() % 2 == 0) sim->RunFor(1s), RestartMetas(), sim->RunFor(6s);
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 2s)).yes);
   sim->RunFor(1s);
-  EXPECT_TRUE(Remove("k").yes);
-  EXPECT_EQ(Total(&Stats::tombstones), 0);
+  EXPECT_TRUE(Put("other").yes);
+  EXPECT_TRUE(sim->Await(sim->Remove(0, "k", 2s)).yes);
+  EXPECT_EQ(Total(&Stats::tombstones), 1);  // The remove's.
 }
 
 // Changes leave no tombstones for it, so it has to drop everything.
@@ -409,7 +419,7 @@ TEST_P(Leases, ANodeThatWasForgottenByMistakeBringsNothingBack) {
   EXPECT_EQ(Forget(*holder), wire::INVALID);
   MakeAbsent(*holder);
   EXPECT_EQ(Forget(*holder), wire::OK);
-  EXPECT_CODE(Remove("k"), kOk);
+  ReplaceAndLoseTheObject();
   EXPECT_EQ(Total(&Stats::tombstones), 0);
   if (GetParam() % 2 == 0) RestartMetas();
   sim->Resume(*holder);
@@ -468,7 +478,7 @@ TEST_P(Leases, ANodeThatIsForgottenBesideASleeperCostsAtMostOneTombstoneAndBring
   sim->RunFor(20s);
   EXPECT_EQ(Forget(*holder), wire::OK);
   if (GetParam() <= 4) RestartMetas(), sim->RunFor(10s);
-  EXPECT_CODE(Remove("k"), kOk);
+  ReplaceAndLoseTheObject();
   sim->RunFor(2s);
   // The floor has passed the holder. The tombstone is for the sleeper, if nobody knows what that has.
   EXPECT_EQ(AbsentRuns(), 1);

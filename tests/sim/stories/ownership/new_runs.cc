@@ -112,12 +112,12 @@ TEST_P(NewRuns, AnUnknownRunCostsTombstonesForTenMinutes) {
   RestartMetas();
   Restart(sim->nodes()[1]);
   sim->RunFor(9min);
-  ChangeAKey();
+  EXPECT_TRUE(Put("one").yes);
   EXPECT_GT(Total(&Stats::tombstones), 0);
 
   sim->RunFor(90s);
   const uint64_t before = Total(&Stats::tombstones);
-  ChangeAKey();
+  EXPECT_TRUE(Put("another").yes);
   EXPECT_EQ(Total(&Stats::tombstones), before);
   EXPECT_EQ(AbsentRuns("k"), 0);
 }
