@@ -30,7 +30,7 @@ Forgetting at first cost the original of a clone its objects, with no order: see
 | Yes, which is kept | A quarter of the nodes are cloned, while the originals and one of the view's servers go on beyond a partition | Polls renew the originals' leases, and a removed object is read. In a pool of up to four, that is one clone |
 | No | One of the view's servers is dead for good, and over three quarters of the nodes crash and restart | Changes wait for two hours, or for `forget` |
 
-The second is an ordinary power cut, and the guarantees promise that it needs no operator. The first stays among their assumptions.
+That choice has since been [reversed](bugs/clones-closed-a-view.md). The second is an ordinary power cut, and the guarantees promise that it needs no operator. The first stays among their assumptions.
 
 ## A run that returns after it has lapsed
 

@@ -88,16 +88,13 @@ bool Closings::HasRunOut(const Superseded& old, const ViewLog& log, const wire::
   return false;
 }
 
-// A voter at whose address another run answers is taken to be dead: see docs/guarantees.md.
+// Another run at a voter's address proves nothing, since it may be a clone.
 bool Closings::VotersHaveMovedOn(const Superseded& old, const ViewLog& log) const {
   const auto votes_no_more = [&](RunHash voter) {
     const ViewLog::Run* run = log.Find(voter);
     const NodeInfo* node = roster_.FindRun(voter);
     if (run == nullptr || run->ended() || run->forgotten) return true;
-    if (node == nullptr) return false;
-    const NodeInfo* successor = roster_.HeardOfLate(*node) ? nullptr : roster_.SuccessorOf(*node);
-    return (successor != nullptr && successor->reach == NodeInfo::kReached) ||
-           (node->heartbeat.mark().index() >= old.next && log.Has(node->heartbeat.mark()));
+    return node != nullptr && node->heartbeat.mark().index() >= old.next && log.Has(node->heartbeat.mark());
   };
   return std::cmp_greater_equal(std::ranges::count_if(old.view.voters, votes_no_more),
                                 old.view.VotersToClose());

@@ -27,10 +27,10 @@ void World::CheckLoss(const Node& node, Set lost, bool allowed) {
   Fail("a node lost objects with no order and no overflow");
 }
 
-// Changes may wait for the outage limit only if a view has lost a server, and too many voters that have no successor.
+// Changes may wait for the outage limit only if a view has lost a server, and too many voters.
 bool World::HasStuckView() {
   Set running = 0, dead_servers = 0;
-  for (const Node& node : nodes) running |= Runs(node) ? Bit(node.id) | ran_in[&node - nodes.data()] : 0;
+  for (const Node& node : nodes) running |= Runs(node) ? Bit(node.id) : 0;
   for (int run = 1; run <= last_server; ++run) dead_servers |= Runs(servers[slot_of[run]]) ? 0 : Bit(run);
   const auto stuck = [&](const View& view) {
     return (view.servers & dead_servers) && std::popcount(view.voters & running) < ToClose(view);

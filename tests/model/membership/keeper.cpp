@@ -116,8 +116,6 @@ bool World::HasRunOut(Server& server, const View& view, int next, Set leaving) {
   for (int seat = 0; seat < seats; ++seat) {
     const Message& last = server.peers[seat].last;
     if (last.run && last.marks[index] && last.marks[index]->number >= next) moved |= Bit(last.run);
-    // This assumes that no node is cloned: one that has run in a seat before its present node is dead.
-    if (Hears(server, seat) && On(kSuccessorsClose)) moved |= ran_in[seat] & (Bit(last.run) - 1);
   }
   ForEach(unheard, [&](int run) { replaced |= server.map.last_run[slot_of[run]] > run ? Bit(run) : 0; });
   if (std::popcount(moved & view.voters) >= ToClose(view) - !On(kCloseQuorum) || !On(kCloseView) ||

@@ -11,7 +11,7 @@
   X(MemberWitnesses) X(Gather) X(GatherEveryMember) X(GatherByVoucher) \
   X(DoubtStopsGrants) X(HaltAfterRead) X(ServersRemember) \
   X(AwaitEveryServer) X(AwaitServersLeases) X(AwaitExpelledLeases) X(CloseView) X(CloseQuorum) X(WaitOutRenewal) \
-  X(CloseByServers) X(SuccessorsClose) X(StrangersDropAll) X(GuardedViews) \
+  X(CloseByServers) X(StrangersDropAll) X(GuardedViews) \
   X(Polls) X(OlderVotesCount) X(LaterVotesDoNot) X(PollQuorum) X(PollIfNamed) X(OutageLimit) X(AskAllWhenShort) \
   X(AwaitMembers) X(OwnersUseCounted) X(Tombstones) X(WitnessTombstones) X(SyncByDraft) \
   X(FloorBeforePassing) X(ForgetRaisesFloor) X(NamelessOnlyIfNew) X(PassedByBase) \

@@ -140,7 +140,7 @@ void World::ServerReceives(Server& server, int seat, const Message& in) {
   if (in.kind == Message::kVote) return TakeVote(server, seat, in);
   Server::Peer& peer = server.peers[seat];
   if (in.kind == Message::kHeartbeat) {
-    peer = {now, in.run == peer.last.run ? peer.presumed_until : kLongAgo, in}, ran_in[seat] |= Bit(in.run);
+    peer = {now, in.run == peer.last.run ? peer.presumed_until : kLongAgo, in};
     for (int group = 0; group < groups; ++group) {
       const LogPtr &mark = in.marks[group], &latest = server.groups[group].latest;
       if (mark && !(latest && Has(latest->serial, mark->serial)))

@@ -177,7 +177,6 @@ struct World {
   std::vector<Call> calls;
   std::vector<int> ledger_cut_until, lag_until;  // For each slot.
   std::array<int, kIds + 1> slot_of{};           // Of each server's run.
-  std::array<Set, kIds> ran_in{};  // By seat, which stands for an address.
   Set objects_put = 0;
   bool keeps_backups = false;
   int strikes = 0, ambush = 0;

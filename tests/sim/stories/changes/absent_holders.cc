@@ -328,14 +328,11 @@ TEST_P(Story, APutWritesAgainAReplicaThatWasEvictedBeforeTheOtherWasPublished) {
 }
 
 TEST_P(Story, AKeyWithNoReplicaLeftCanBePutALeaseAfterATakeover) {
-  Begin({.nodes = 2});
+  Begin({.nodes = 3});
   Put("k");
   sim->RunFor(5s);
   sim->Kill(Owner("k"));
-  for (Program& node : sim->nodes()) {
-    sim->Kill(node);
-    sim->Start(node);
-  }
+  for (Program* node : Holders("k")) Restart(*node);
 
   const Instant began = sim->now();
   EXPECT_TRUE(Put("k").yes);

@@ -112,8 +112,8 @@ TEST_P(Clones, AHungNodeThatIsRestartedDoesNotWait) {
   EXPECT_EQ(std::ranges::count_if(description.nodes(), [](const auto& node) { return node.up(); }), 4);
 }
 
-// A known issue. To the pool this looks like a power cut after which one meta server stays dead.
-TEST_P(Clones, OneStillEndsTheWaitForOriginalsThatAServerPollsBeyondAPartition) {
+// To the pool this looks like a power cut after which one meta server stays dead.
+TEST_P(Clones, OneDoesNotEndTheWaitForOriginalsThatAServerPollsBeyondAPartition) {
   BeginWithTheOriginal(/*metas=*/2);
   Program &beyond = Owner("k"), &heir = Standby("k");
   Cut(beyond.id(), sim->ledger().place().id);
@@ -122,11 +122,10 @@ TEST_P(Clones, OneStillEndsTheWaitForOriginalsThatAServerPollsBeyondAPartition) 
   Cut(*clone, beyond);
   sim->RunFor(30s);
   ASSERT_TRUE(HasLease());
-  const Call& remove = sim->Remove(0, "k", 30s);
-  sim->scheduler().RunUntil([&] { return remove.ended(); }, 31s);
-  EXPECT_CODE(remove, kOk);
-  KNOWN_ISSUE(!original().Holds(version) || !HasLease());
-  StopTheClone();
+  EXPECT_FALSE(Remove("k").ok());
+  BringTheOriginalBack();
+  Until([&] { return Views().views().size() == 1; });
+  EXPECT_CODE(Remove("k"), kOk);
 }
 
 TEST_P(Clones, AnOriginalThatIsBackWithinTenMinutesLosesOnlyWhatWasRemoved) {

@@ -36,8 +36,8 @@ TEST_P(ClosedViews, NorIfItGrewOnlyAfterItsFirstViewHadClosed) {
   EXPECT_TRUE(sim->RunUntil([&] { return Views().views().size() == 1; }, 30s));
 }
 
-// After a wipe nobody can name the members of the earlier views, so no successor of theirs would count.
-TEST_P(ClosedViews, NodesThatRunAgainAreEnoughSoonAfterAWipe) {
+// They could be clones. On even seeds the server runs again too, and on the others an operator forgets it.
+TEST_P(ClosedViews, NodesThatRunAgainSoonAfterAWipeAreNotEnoughWithoutWordOfTheServer) {
   Begin({.nodes = 2, .metas = 3, .shards = 1});
   Put("k");
   Program& owner = Owner("k");
@@ -49,7 +49,39 @@ TEST_P(ClosedViews, NodesThatRunAgainAreEnoughSoonAfterAWipe) {
   for (Program& node : sim->nodes()) sim->Start(node);
 
   sim->RunFor(30s);
+  EXPECT_CODE(Put("k"), kUnavailable);
+  GetParam() % 2 == 0 ? sim->Start(owner) : void(sim->Forget(owner.address));
+  sim->RunFor(kLeaseWait);
   EXPECT_TRUE(Put("k").yes);
+}
+
+// With the later seeds the other servers lose power too, and start again.
+TEST_P(ClosedViews, AfterAPowerCutThatLeavesAServerDeadReadsGoOnAndChangesWaitUntilItIsForgotten) {
+  Begin({.nodes = 2, .metas = 3, .shards = 1, .node_memory = 2 << 20, .drives = 1});
+  for (Program& node : sim->nodes()) node.media[0].one_write_fails_in = 0;
+  Put("k", /*replicas=*/1);
+  const Program& holder = *Holders("k").at(0);
+  for (int i = 0; i < 1000 && holder.node->store().Peek(Latest("k").version); ++i) {
+    Put("other " + std::to_string(i), /*replicas=*/1);
+    sim->RunFor(100ms);
+  }
+  sim->RunFor(12s);
+  Program& dead = GetParam() % 2 == 0 ? Owner("k") : Standby("k");
+  for (Program& meta : sim->metas()) {
+    if (&meta == &dead || GetParam() > 2) sim->Kill(meta, /*lose_power=*/true);
+    if (&meta != &dead) sim->Start(meta);
+  }
+  for (Program& node : sim->nodes()) sim->Kill(node, /*lose_power=*/true), sim->Start(node);
+  sim->RunFor(1min);
+
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_CODE(Remove("k"), kUnavailable);
+  const wire::Description status = Owner("k").meta->Describe();
+  ASSERT_EQ(status.awaited_servers_size(), 1);
+  EXPECT_EQ(status.awaited_servers(0), dead.address);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(sim->Forget(dead.address).ok());
+  EXPECT_TRUE(Remove("k").yes);
 }
 
 // No node that runs can say that it was in one of those views.
