@@ -30,12 +30,14 @@ enum Rule {
   kVoidAfterOld,   // An owner that knows no receipts voids them.
   kStayBehind,     // A holder that is behind stays so until its inventory has ended.
   kCarryPrefixes,  // Trimming carries a prefix's tombstone if its folder had a receipt when it was logged, and has one now.
+  kLapsedAreBehind,  // A holder that has left the roster with no order is behind every base,
+  kLapsedStayOut,    // and stays out whole if it has a version with neither a receipt nor a tombstone.
   kRules,
 };
 constexpr std::array<const char*, kRules> kNames = {"Issue",        "LogChanges",    "Carry",
                                                     "CarryClears",  "NameVersion",   "LogUntilRead",
                                                     "EndWhenLanded", "VoidAfterOld", "StayBehind",
-                                                    "CarryPrefixes"};
+                                                    "CarryPrefixes", "LapsedAreBehind", "LapsedStayOut"};
 
 constexpr int kKeys = 4;
 constexpr int kNamespace = -1;  // The key of a clear's tombstone.
@@ -62,6 +64,7 @@ struct Holder {
   int synced = 0;
   Objects objects = {};
   Objects promised = {};  // Those whose receipts have been in the ledger.
+  bool lapsed = false;    // It was forgotten with no order, so its receipts last.
 };
 
 struct Receipt {
@@ -98,6 +101,7 @@ class Run {
     return broken_;
   }
   int redeemed = 0;
+  int lapsed_returns = 0;
 
  private:
   bool With(Rule rule) const { return rule != without_; }
@@ -128,8 +132,9 @@ class Run {
     if (draw < 96) return AdvanceCheckpoint();
     if (draw < 98 && !holder.present) {
       for (const auto& [held, version] : holder.objects) notes_[held] = now_;
+      holder.lapsed = !holder.disk && (holder.lapsed || !holder.forgotten) && Choose(3) > 0;
       holder.forgotten = true;
-      holder.promised.clear();
+      if (!holder.lapsed) holder.promised.clear();
     } else if (draw >= 98 && holder.disk && holders_.size() < 8) {
       holders_.push_back({true, false, false, true, holder.synced, holder.objects});
     }
@@ -220,7 +225,7 @@ class Run {
 
   // At any time, as when they outgrow their budget, since no safety may rest on when.
   void EndReceipts(int id) {
-    if (!read_ || old_ || (IsAwaited(holders_[id]) && Choose(4) > 0)) return;
+    if (!read_ || old_ || ((IsAwaited(holders_[id]) || holders_[id].lapsed) && Choose(4) > 0)) return;
     holders_[id].promised.clear();
     std::erase_if(draft_.receipts, [&](const Receipt& each) { return each.holder == id; });
     if (!With(kEndWhenLanded)) in_force_ = draft_.receipts;
@@ -267,15 +272,16 @@ class Run {
   }
 
   void Return(Holder& holder) {
-    if (holder.present || !read_) return;
+    if (holder.present || !read_ || (holder.lapsed && old_)) return;
     Land();
     const int from = holder.disk ? std::max(draft_.base, draft_.checkpoint) : draft_.base;
-    const bool behind = holder.synced < from;
-    if (!behind && !holder.disk && holder.forgotten) holder.objects.clear();
+    const bool behind = holder.synced < from || (holder.lapsed && With(kLapsedAreBehind));
+    if (!behind && !holder.disk && holder.forgotten && !holder.lapsed) holder.objects.clear();
     if (behind && (old_ || !With(kStayBehind))) holder.synced = from;
     if (behind && old_) holder.objects.clear();
     if (Choose(4) == 0) return;  // Its inventory breaks off.
 
+    bool stays_out = false;
     std::erase_if(holder.objects, [&](auto object) {
       const auto [key, version] = object;
       const bool has_receipt = std::ranges::any_of(in_force_, [&](const Receipt& each) {
@@ -285,8 +291,13 @@ class Run {
         return Covers(each.first, key) && version < each.second;
       });
       redeemed += behind && has_receipt && !has_tombstone ? 1 : 0;
-      return has_tombstone || (behind && !has_receipt);
+      const bool unproved = behind && !has_receipt && !has_tombstone;
+      stays_out |= unproved && holder.lapsed && With(kLapsedStayOut);
+      if (unproved && holder.lapsed && !stays_out && !IsEnded(key, version)) broken_ = "a lapsed holder is emptied";
+      return !stays_out && (has_tombstone || unproved);
     });
+    if (stays_out) return;
+    lapsed_returns += std::exchange(holder.lapsed, false) && !holder.objects.empty() ? 1 : 0;
     for (const auto& [key, version] : holder.promised) {
       if (!IsEnded(key, version) && !holder.objects.contains(key)) broken_ = "an object is lost";
     }
@@ -316,16 +327,17 @@ class Run {
 
 int main(int argc, char** argv) {
   const int seeds = argc > 1 ? std::atoi(argv[1]) : 100'000;
-  long redeemed = 0;
+  long redeemed = 0, lapsed_returns = 0;
   for (int seed = 1; seed <= seeds; ++seed) {
     Run run(seed, kRules);
     if (const std::string broken = run.Play(); !broken.empty()) {
       std::printf("seed %d: %s\n", seed, broken.c_str());
       return 1;
     }
-    redeemed += run.redeemed;
+    redeemed += run.redeemed, lapsed_returns += run.lapsed_returns;
   }
-  std::printf("%d seeds passed, in which receipts saved %ld replicas\n", seeds, redeemed);
+  std::printf("%d seeds passed, in which receipts saved %ld replicas, and let %ld lapsed holders in with some\n",
+              seeds, redeemed, lapsed_returns);
 
   bool all_needed = true;
   for (int rule = 0; rule < kRules; ++rule) {

@@ -868,7 +868,7 @@ BUGS = [
     Bug(
         "the log: a node that is not on the roster keeps its replicas",
         "src/node/control/shard_table.cc",
-        "stranger && state.ForfeitAsStranger()",
+        "stranger && state.RestsOnRoster()",
         "stranger && false",
     ),
     Bug(

@@ -18,34 +18,47 @@ constexpr Duration kLookForReturnsEvery = 5s;
 constexpr size_t kCellsPerEntry = 16;
 constexpr size_t kEntriesPerStep = 256;
 
+// Null unless the roster has the run, and no order or successor has made it leave.
+const NodeInfo* OnRoster(const Catalog& catalog, Receipts::Run run) {
+  const NodeInfo* node = catalog.services().roster.FindRun(run.hash());
+  return node != nullptr && catalog.services().grants.PlaceOf(node->id) != Grants::kStranger &&
+                 !catalog.tenure().places().IsForgotten(node->id)
+             ? node
+             : nullptr;
+}
+
 // What the nodes that have caught up stand for.
 class Returns {
  public:
-  explicit Returns(Catalog& catalog) {
+  enum Verdict { kAwaited, kPresumedDead, kNeedless };
+
+  explicit Returns(Catalog& catalog) : catalog_(catalog) {
     for (const NodeList::Drive& drive : catalog.tenure().checkpoints().drives().Named())
       ++drives_[drive.id].names;
-    for (const NodeInfo& node : catalog.services().roster.nodes()) {
-      if (node.farewell == NodeInfo::kGoodbye) runs_.insert(node.incarnation());
-      const Attachment& attachment = catalog.tenure().attachments()[node.id];
-      if (!catalog.attached(node.id) || !attachment.current) continue;
-      runs_.insert(node.incarnation());
+    for (const NodeInfo& node : catalog.services().roster.up()) {
+      if (!HasCaughtUp(node)) continue;
       addresses_.insert(StableHash(node.address()));
-      for (const uint64_t id : node.heartbeat.drives()) drives_[id].labels.push_back(attachment.label);
+      for (const uint64_t id : node.heartbeat.drives())
+        drives_[id].labels.push_back(catalog.tenure().attachments()[node.id].label);
     }
   }
 
   // Copies of a drive share its id, and each is named.
-  bool Include(uint64_t address, const Receipts::Holder& holder) const {
-    bool back = addresses_.contains(address) || runs_.contains(holder.run);
+  Verdict Judge(Receipts::Run run, const Receipts::Holder& holder) const {
+    bool replaced = addresses_.contains(run.address);
     for (const uint64_t id : holder.drives) {
       const auto drive = drives_.find(id);
       if (drive == drives_.end()) continue;  // It has been drained or forgotten.
       const auto is_newer = [&](std::optional<Stamp> label) { return label >= holder.issued; };
       if (std::ranges::count_if(drive->second.labels, is_newer) < std::max(drive->second.names, 1))
-        return false;
-      back = true;
+        return kAwaited;
+      replaced = true;
     }
-    return back;
+    const NodeInfo* node = catalog_.services().roster.FindRun(run.hash());
+    if (node != nullptr && (HasCaughtUp(*node) || node->farewell == NodeInfo::kGoodbye)) return kNeedless;
+    if (run.incarnation == 0 || (node != nullptr && node->farewell == NodeInfo::kLeftDisks))
+      return replaced ? kNeedless : kAwaited;
+    return OnRoster(catalog_, run) == nullptr || node->succeeded() ? kPresumedDead : kAwaited;
   }
 
  private:
@@ -54,7 +67,12 @@ class Returns {
     absl::InlinedVector<std::optional<Stamp>, 1> labels;
   };
 
-  absl::flat_hash_set<uint64_t> addresses_, runs_;
+  bool HasCaughtUp(const NodeInfo& node) const {
+    return catalog_.attached(node.id) && catalog_.tenure().attachments()[node.id].current;
+  }
+
+  const Catalog& catalog_;
+  absl::flat_hash_set<uint64_t> addresses_;
   absl::flat_hash_map<uint64_t, Drive> drives_;
 };
 
@@ -115,14 +133,16 @@ void AbsentHolders::ContinuePass() {
 }
 
 void AbsentHolders::EndNeedless() {
-  const std::vector<uint64_t> addresses = receipts_.Addresses();
-  if (addresses.empty()) return;
+  const std::vector<Receipts::Run> runs = receipts_.Runs();
+  if (runs.empty()) return;
   next_look_ = services_.loop.Now() + kLookForReturnsEvery;
   for (const NodeList::Drive& drive : catalog_.tenure().checkpoints().drives().Named())
     receipts_.NoteDrive(drive.address, drive.id);
   const Returns returns(catalog_);
-  for (const uint64_t address : addresses) {
-    if (returns.Include(address, receipts_.HolderAt(address))) receipts_.End(address);
+  for (const Receipts::Run run : runs) {
+    const Returns::Verdict verdict = returns.Judge(run, receipts_.HolderOf(run));
+    verdict == Returns::kNeedless ? receipts_.End(run)
+                                  : receipts_.PresumeDead(run, verdict == Returns::kPresumedDead);
   }
 }
 
@@ -131,9 +151,9 @@ void AbsentHolders::EndNeedless() {
 void AbsentHolders::WriteSome() {
   if (writing_ || catalog_.tenure().tombstones().ledger_is_full()) return;
   for (size_t cells = 0, written = 0; cells < kCellsPerEntry && written < Receipts::kPerCell; ++cells) {
-    const std::optional<uint64_t> address = NextToWrite();
-    if (!address) break;
-    written += receipts_.WriteSome(*address);
+    const std::optional<Receipts::Run> run = NextToWrite();
+    if (!run) break;
+    written += receipts_.WriteSome(*run);
     writing_ = true;
   }
   if (!writing_) return;
@@ -145,37 +165,41 @@ void AbsentHolders::WriteSome() {
 
 // A takeover's inventories lack what was evicted during it, and every node's receipts for those would be
 // hundreds of cells in each shard.
-std::optional<uint64_t> AbsentHolders::NextToWrite() const {
+std::optional<Receipts::Run> AbsentHolders::NextToWrite() const {
   const NamedDrives& drives = catalog_.tenure().checkpoints().drives();
-  for (const uint64_t address : receipts_.Addresses()) {
-    const Receipts::Holder& holder = receipts_.HolderAt(address);
+  for (const Receipts::Run run : receipts_.Runs()) {
+    const Receipts::Holder& holder = receipts_.HolderOf(run);
     if (holder.first_unwritten == kNever) continue;
-    const auto is_there = [&](const auto& away) {
-      const NodeInfo& node = services_.roster[away.first];
-      return !node.displaced && StableHash(node.address()) == address;
-    };
-    if (services_.loop.Now() >= holder.first_unwritten + kLabelledWithin ||
-        std::ranges::any_of(away_, is_there) ||
+    // A run that has left only its disks needs none, unless those stay away.
+    const NodeInfo* node = services_.roster.FindRun(run.hash());
+    const bool is_away = node != nullptr && away_.contains(node->id) &&
+                         (node->farewell == NodeInfo::kNone || !node->displaced);
+    if (services_.loop.Now() >= holder.first_unwritten + kLabelledWithin || is_away ||
         std::ranges::any_of(holder.drives, [&](uint64_t id) { return drives.IsLeftOut(id); }))
-      return address;
+      return run;
   }
   return std::nullopt;
 }
 
 // Those of a node that is running go with its drives' names.
-std::vector<uint64_t> AbsentHolders::ToForget(const std::string& address) const {
-  std::vector<uint64_t> chosen = receipts_.Addresses();
+std::vector<Receipts::Run> AbsentHolders::ToForget(const std::string& address) const {
+  std::vector<Receipts::Run> chosen = receipts_.Runs();
   if (address != wire::kAbsentNodes)
-    std::erase_if(chosen, [&](uint64_t each) { return each != StableHash(address); });
+    std::erase_if(chosen, [&](Receipts::Run run) { return run.address != StableHash(address); });
+  if (chosen.empty()) return chosen;
+  absl::flat_hash_set<uint64_t> in_use;
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (!chosen.empty() && (node.up() || catalog_.tenure().places().IsWelcome(node.id)))
-      std::erase(chosen, StableHash(node.address()));
+    if (node.up() || catalog_.tenure().places().IsWelcome(node.id)) in_use.insert(StableHash(node.address()));
   }
+  std::erase_if(chosen, [&](Receipts::Run run) {
+    return in_use.contains(run.address) &&
+           (!receipts_.HolderOf(run).presumed_dead || OnRoster(catalog_, run) != nullptr);
+  });
   return chosen;
 }
 
 void AbsentHolders::Forget(const std::string& address) {
-  for (const uint64_t chosen : ToForget(address)) receipts_.End(chosen);
+  for (const Receipts::Run chosen : ToForget(address)) receipts_.End(chosen);
 }
 
 }  // namespace rangewell::meta

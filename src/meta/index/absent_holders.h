@@ -3,6 +3,8 @@
 // A node that has been away for a few seconds gets one for each copy that the index has on it. A drive goes
 // away without its node, so the catalog also issues one for each copy that vanishes. Those reach the ledger
 // only if some drive then stays away.
+//
+// Another run at a node's address proves nothing, so it ends no receipt. It only makes them the first to go.
 #pragma once
 
 #include <map>
@@ -32,8 +34,8 @@ class AbsentHolders {
   void ContinuePass();
   void EndNeedless();
   void WriteSome();
-  std::optional<uint64_t> NextToWrite() const;
-  std::vector<uint64_t> ToForget(const std::string& address) const;
+  std::optional<Receipts::Run> NextToWrite() const;
+  std::vector<Receipts::Run> ToForget(const std::string& address) const;
 
   Catalog& catalog_;
   Services& services_;

@@ -58,6 +58,11 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
     return respond(std::move(*refusal));
 
   if (begins && tenure.tombstones().FullFor(call.prefix())) {
+    if (tenure.tombstones().receipts().EndThoseOfTheDead()) {
+      return tenure.log().WhenWitnessed([respond] {
+        respond(wire::ResponseMessage(wire::RETRY, "the log is making room for its prefix"));
+      });
+    }
     return respond(wire::ResponseMessage(
         wire::BUSY,
         "the ledger has no room to note more such prefixes for nodes that are away: use prefixes that end at "

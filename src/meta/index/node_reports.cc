@@ -12,41 +12,46 @@ constexpr size_t kFailuresRemembered = 4096;  // For each node. That is more tha
 
 void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
   if (item.state() == wire::Inventory::FAILED) return TakeFailure(node, item);
-  if (item.state() == wire::Inventory::RELAY ? TakeRelay(node, item) : TakeReplica(node, item)) return;
+  if (item.state() == wire::Inventory::RELAY && TakeRelay(node, item)) return;
+  const Verdict verdict = item.state() == wire::Inventory::RELAY ? Verdict::kEnded : TakeReplica(node, item);
+  if (verdict == Verdict::kKept) return;
   // The inventory does not end until the node has obeyed.
-  catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), wire::VersionOf(item.version())), {});
+  wire::Order drop = Catalog::OrderFor(wire::Order::DROP, item.key(), wire::VersionOf(item.version()));
+  drop.set_unproved(verdict == Verdict::kUnproved);
+  catalog_.Order(node, std::move(drop), {});
   // A clear's tombstone may never reach the ledger, and then the version lives on without this replica.
   const bool still_listed = item.state() == wire::Inventory::PUBLISHED &&
                             catalog_.Find(item.key(), wire::VersionOf(item.version())) != nullptr;
   if (item.state() == wire::Inventory::PREPARED || still_listed) TakeFailure(node, item);
 }
 
-bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
+NodeReports::Verdict NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   const Version version = wire::VersionOf(item.version());
   const Origin origin = wire::OriginOf(item.origin());
   const Tombstones& tombstones = catalog_.tenure().tombstones();
   Entry* entry = catalog_.Find(item.key());
   if (tombstones.Ends(item.key(), origin.stamp) || (entry != nullptr && entry->phase == Entry::kRetiring))
-    return false;
+    return Verdict::kEnded;
 
-  if (item.behind() && !IsAlive(node, item, entry)) return false;
+  const bool prepared = item.state() == wire::Inventory::PREPARED;
+  if (item.behind() && !IsAlive(node, item, entry))
+    return prepared || catalog_.HasExpired(origin) ? Verdict::kEnded : Verdict::kUnproved;
 
   // A writer chooses its versions, and can give one to other bytes or to a later put.
   const bool same = entry != nullptr && entry->version == version && entry->digest == item.digest() &&
                     (!entry->described || entry->origin.stamp == origin.stamp);
-  if (same && IsListed(*entry, node)) return true;  // It was put after this inventory began.
+  if (same && IsListed(*entry, node)) return Verdict::kKept;  // It was put after this inventory began.
   const bool took_effect = entry != nullptr && entry->described && entry->phase != Entry::kPreparing;
-  const bool prepared = item.state() == wire::Inventory::PREPARED;
   // While a put of this owner's is still preparing, its tombstone does not count yet.
   const bool logged =
       tombstones.Commits(item.key(), origin.stamp) && !(same && entry->phase == Entry::kPreparing);
   const bool provisional = prepared && !(same && took_effect);
   // If it has expired already, nobody could tell that it took effect, and its writer can start again.
-  if (provisional && (!logged || catalog_.HasExpired(origin))) return false;
+  if (provisional && (!logged || catalog_.HasExpired(origin))) return Verdict::kEnded;
 
   if (!same) {
     // Two versions that both took effect can meet only after a ledger has forgotten one.
-    if (took_effect && entry->origin.stamp > origin.stamp) return false;
+    if (took_effect && entry->origin.stamp > origin.stamp) return Verdict::kEnded;
     entry = &catalog_.Begin(item.key(), version);
     entry->digest = item.digest();
     entry->inherited = true;
@@ -65,7 +70,7 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   if (!prepared) puts_.NotePublished(*entry, node);
   const bool unfinished = prepared || origin.expires_ms < entry->origin.expires_ms;
   unfinished ? puts_.FinishCommit(*entry, node, provisional) : CountAsHeld(*entry, node, item);
-  return true;
+  return Verdict::kKept;
 }
 
 // For a version that no tombstone ends, though one that the log has dropped may have. The index itself knows

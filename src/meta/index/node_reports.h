@@ -32,7 +32,8 @@ class NodeReports {
   };
 
   // Each says whether the node may keep the copy.
-  bool TakeReplica(NodeId node, const wire::Inventory::Item& item);
+  enum class Verdict { kKept, kEnded, kUnproved };
+  Verdict TakeReplica(NodeId node, const wire::Inventory::Item& item);
   bool IsAlive(NodeId node, const wire::Inventory::Item& item, const Entry* entry);
   void CountAsHeld(Entry& entry, NodeId node, const wire::Inventory::Item& item);
   bool TakeRelay(NodeId node, const wire::Inventory::Item& item);

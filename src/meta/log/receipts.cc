@@ -38,19 +38,15 @@ bool Receipts::BeginLoad() {
 bool Receipts::Take(const ledger::Cell& cell) {
   if (!cell.key.starts_with(keys::Receipts(log_.shard()))) return false;
   const auto id = static_cast<uint32_t>(keys::LastNumberOf(cell.key));
-  const auto is_own = [&](const auto& each) { return std::ranges::count(each.second.cells, id) > 0; };
-  if (std::ranges::any_of(accounts_, is_own)) return true;  // It was written since the scan began.
   wire::Receipts stored;
   if (std::ranges::count(log_.draft().head.receipt_cells(), id) == 0 || !ParseChecked(cell, stored) ||
       stored.keys_size() != stored.versions_size()) {
     log_.DeleteWhenLanded(cell.key);
     return true;
   }
-  Account& account = AccountAt(stored.address());
-  if (wire::StampOf(stored.issued()) > account.holder.issued) {
-    account.holder.issued = wire::StampOf(stored.issued());
-    account.holder.run = stored.run();
-  }
+  Account& account = AccountOf({stored.address(), stored.run()});
+  if (std::ranges::count(account.cells, id) > 0) return true;  // It was written since the scan began.
+  account.holder.issued = std::max(account.holder.issued, wire::StampOf(stored.issued()));
   account.holder.drives.insert(stored.drives().begin(), stored.drives().end());
   account.cells.push_back(id);
   account.written += stored.keys_size();
@@ -72,8 +68,7 @@ void Receipts::EndLoad() {
 
 void Receipts::StrikeOffOtherCells() {
   std::vector<uint32_t> cells;
-  for (const auto& [address, account] : accounts_)
-    std::ranges::copy(account.cells, std::back_inserter(cells));
+  for (const auto& [run, account] : accounts_) std::ranges::copy(account.cells, std::back_inserter(cells));
   if (std::ssize(cells) != log_.draft().head.receipt_cells_size())
     log_.Amend().head.mutable_receipt_cells()->Assign(cells.begin(), cells.end());
 }
@@ -101,26 +96,27 @@ bool Receipts::Has(std::string_view key, const Version& version, std::string_vie
   return found != in_force_.end() && found->key == wanted.key && found->version == wanted.version;
 }
 
-Receipts::Account& Receipts::AccountAt(uint64_t address) {
-  Account& account = accounts_[address];
+Receipts::Account& Receipts::AccountOf(Run run) {
+  Account& account = accounts_[run];
   if (account.number == 0) account.number = ++last_account_;
   return account;
 }
 
 void Receipts::Issue(const NodeInfo& holder, std::string_view key, const Version& version,
                      std::string_view digest) {
-  Account& account = AccountAt(StableHash(holder.address()));
+  Account& account = AccountOf(Run::Of(holder));
   if (account.written + account.unwritten.size() + 3 > budget_()) return;
   Add(account, HashOf(NamespacePrefixOf(key)), 0);
   if (FolderOf(key) != NamespacePrefixOf(key)) Add(account, HashOfFolder(key), 0);
   Add(account, HashOf(key), HashOf(key, version, digest));
-  if (holder.incarnation() != 0) account.holder.run = holder.incarnation();
   account.holder.drives.insert(holder.heartbeat.drives().begin(), holder.heartbeat.drives().end());
 }
 
 void Receipts::NoteDrive(uint64_t address, uint64_t drive) {
-  const auto found = accounts_.find(address);
-  if (found != accounts_.end() && !found->second.unwritten.empty()) found->second.holder.drives.insert(drive);
+  for (auto at = accounts_.lower_bound({address}); at != accounts_.end() && at->first.address == address;
+       ++at) {
+    if (!at->second.unwritten.empty()) at->second.holder.drives.insert(drive);
+  }
 }
 
 void Receipts::Add(Account& account, HashOfKey key, uint64_t version) {
@@ -131,32 +127,41 @@ void Receipts::Add(Account& account, HashOfKey key, uint64_t version) {
   account.holder.first_unwritten = std::min(account.holder.first_unwritten, services_.loop.Now());
 }
 
-// Memory that is away is seldom seen again, so holders without drives go first, and of each kind the oldest.
-void Receipts::MakeRoom(uint64_t address, size_t count) {
+// The dead go first, and take no other kind's room. Memory that is away is seldom seen again, so holders
+// without drives go next. Of each kind the oldest goes first.
+bool Receipts::MakeRoom(Run run, size_t count) {
   while (true) {
     size_t written = count;
-    std::optional<std::tuple<bool, Stamp, uint64_t>> first;
+    std::optional<std::tuple<bool, bool, Stamp, Run>> first;
     for (const auto& [other, account] : accounts_) {
       written += account.written;
-      const std::tuple rank(!account.holder.drives.empty(), account.holder.issued, other);
-      if (other != address && account.written > 0 && (!first || rank < *first)) first = rank;
+      const std::tuple rank(!account.holder.presumed_dead, !account.holder.drives.empty(),
+                            account.holder.issued, other);
+      if (other != run && account.written > 0 && (!first || rank < *first)) first = rank;
     }
-    if (!first || (written <= budget_() && log_.draft().head.receipt_cells_size() < kMaxCells)) return;
-    spdlog::warn("shard {} has no room for more receipts, so it gives up those of an absent node",
-                 log_.shard());
-    End(std::get<2>(*first));
+    if (!first || (written <= budget_() && log_.draft().head.receipt_cells_size() < kMaxCells)) return true;
+    const Run next = std::get<Run>(*first);
+    if (!HolderOf(next).presumed_dead) {
+      if (HolderOf(run).presumed_dead) return false;
+      spdlog::warn("shard {} has no room for more receipts, so it gives up those of an absent node",
+                   log_.shard());
+    }
+    End(next);
   }
 }
 
-size_t Receipts::WriteSome(uint64_t address) {
-  Account& account = accounts_.at(address);
+size_t Receipts::WriteSome(Run run) {
+  Account& account = accounts_.at(run);
   const size_t count = std::min(account.unwritten.size(), kPerCell);
-  MakeRoom(address, count);
+  if (!MakeRoom(run, count)) {
+    End(run);
+    return 0;
+  }
   wire::LogHead& head = log_.Amend().head;
   wire::Receipts stored;
-  stored.set_address(address);
+  stored.set_address(run.address);
   stored.set_with_folders(true);
-  stored.set_run(account.holder.run);
+  stored.set_run(run.incarnation);
   stored.mutable_drives()->Assign(account.holder.drives.begin(), account.holder.drives.end());
   wire::SetStamp(stored.mutable_issued(), account.holder.issued);
   for (const Receipt& receipt : std::span(account.unwritten).first(count)) {
@@ -181,8 +186,8 @@ size_t Receipts::WriteSome(uint64_t address) {
 }
 
 // They stay in force until no later owner can find them.
-void Receipts::End(uint64_t address) {
-  const Account ended = std::move(accounts_.extract(address).mapped());
+void Receipts::End(Run run) {
+  const Account ended = std::move(accounts_.extract(run).mapped());
   const auto release = [this, number = ended.number] {
     absl::erase_if(in_force_, [&](const Receipt& receipt) { return receipt.account == number; });
   };
@@ -195,17 +200,32 @@ void Receipts::End(uint64_t address) {
   log_.WhenWitnessed(lifetime_.Guard(release));
 }
 
-std::vector<uint64_t> Receipts::Addresses() const {
+void Receipts::PresumeDead(Run run, bool presumed) {
+  Holder& holder = accounts_.at(run).holder;
+  holder.presumed_dead = presumed;
+  if (presumed) holder.drives.clear();
+}
+
+bool Receipts::EndThoseOfTheDead() {
+  std::vector<Run> dead = Runs();
+  std::erase_if(dead, [this](Run run) { return !HolderOf(run).presumed_dead; });
+  for (const Run run : dead) End(run);
+  return !dead.empty();
+}
+
+std::vector<Receipts::Run> Receipts::Runs() const {
   if (loading_) return {};
-  const auto addresses = std::views::keys(accounts_);
-  return {addresses.begin(), addresses.end()};
+  const auto runs = std::views::keys(accounts_);
+  return {runs.begin(), runs.end()};
 }
 
 std::optional<Stamp> Receipts::IssuedFor(uint64_t drive) const {
-  for (const auto& [address, account] : accounts_) {
-    if (account.holder.drives.contains(drive)) return account.holder.issued;
+  std::optional<Stamp> latest;
+  for (const auto& [run, account] : accounts_) {
+    if (account.holder.drives.contains(drive))
+      latest = std::max(latest, std::optional(account.holder.issued));
   }
-  return std::nullopt;
+  return latest;
 }
 
 }  // namespace rangewell::meta

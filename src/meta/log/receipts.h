@@ -13,6 +13,7 @@
 #include <map>
 #include <set>
 
+#include "base/ids.h"
 #include "meta/log/shard_log.h"
 
 namespace rangewell::meta {
@@ -22,12 +23,20 @@ using HashOfKey = uint64_t;
 
 class Receipts {
  public:
-  // A node's address, and whatever was last there.
+  struct Run {
+    uint64_t address = 0;         // Its hash.
+    Incarnation incarnation = 0;  // 0 if only its drives are known.
+
+    static Run Of(const NodeInfo& node) { return {StableHash(node.address()), node.incarnation()}; }
+    RunHash hash() const { return address ^ incarnation; }
+    auto operator<=>(const Run&) const = default;
+  };
+  // A run, and the drives that it had.
   struct Holder {
-    Incarnation run = 0;
     std::set<uint64_t> drives;
     Stamp issued;  // Its latest receipt.
     Time first_unwritten = kNever;
+    bool presumed_dead = false;  // Its receipts last only while no others need the room.
   };
 
   // `budget` says how many the ledger may have.
@@ -53,12 +62,14 @@ class Receipts {
   // Writes one cell of the holder's receipts, and ends others' if they would not fit beside them. Says
   // how many it has written.
   static constexpr size_t kPerCell = 1024;
-  size_t WriteSome(uint64_t address);
-  void End(uint64_t address);
+  size_t WriteSome(Run run);
+  void End(Run run);
+  // A run that is presumed dead no longer stands for its drives.
+  void PresumeDead(Run run, bool presumed);
+  bool EndThoseOfTheDead();  // Says whether there were any.
 
-  // These go by the address's hash.
-  std::vector<uint64_t> Addresses() const;
-  const Holder& HolderAt(uint64_t address) const { return accounts_.at(address).holder; }
+  std::vector<Run> Runs() const;
+  const Holder& HolderOf(Run run) const { return accounts_.at(run).holder; }
   // When the latest receipt for that drive's node was issued, if it has any.
   std::optional<Stamp> IssuedFor(uint64_t drive) const;
 
@@ -80,16 +91,16 @@ class Receipts {
     std::vector<Receipt> unwritten;
   };
 
-  Account& AccountAt(uint64_t address);
+  Account& AccountOf(Run run);
   void Add(Account& account, HashOfKey key, uint64_t version);
-  void MakeRoom(uint64_t address, size_t count);
+  bool MakeRoom(Run run, size_t count);
   void StrikeOffOtherCells();
 
   Services& services_;
   ShardLog& log_;
   const std::function<size_t()> budget_;
   absl::btree_set<Receipt> in_force_;
-  std::map<uint64_t, Account> accounts_;
+  std::map<Run, Account> accounts_;
   uint64_t last_account_ = 0;
   bool loading_ = false;
   bool unsure_ = false;  // A later owner may find receipts in the ledger that this one does not have.

@@ -1,7 +1,7 @@
 // What the pool's views mean for one shard: which nodes a change must wait for, and which it may pass by.
 //
 // A *member* may be serving the shard. An *absent* node is not, and will find tombstones before it does. A
-// *stranger* needs none, since it drops the shard first. journal/membership.md has the reasons.
+// *stranger* needs none, since it keeps only what has a receipt. journal/membership.md has the reasons.
 #pragma once
 
 #include "meta/ownership/attachments.h"

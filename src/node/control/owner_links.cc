@@ -294,6 +294,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   if (message.has_uses()) reports_.TakeUses(link, message.uses());
   if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim(), message.id());
   if (message.has_drain()) HandleDrain(message.drain());
+  if (message.order().unproved() && shards_.HasLapsed(link.number, message.order().key())) StayOut();
   if (message.has_order()) orders_.Handle(link, message.id(), message.order());
 }
 
@@ -305,10 +306,6 @@ void OwnerLinks::HandleHeartbeat(Link& link, wire::MetaHeartbeat& heartbeat) {
   link.channel->LimitSilence(link.silence_limit());
   links_.TakeList(link, link.heartbeat.metas());
   NoteReach(link, link.heartbeat.unreachable());
-  if (const wire::Grant& grant = link.heartbeat.grant(); grant.may_have_lapsed() && IsInGenerationOf(link) &&
-                                                         shards_.WouldForfeit(grant) &&
-                                                         store_.stats().replicas > 0)
-    StayOut();
   if (link.heartbeat.has_generation()) FollowGeneration(link);
   if (IsInGenerationOf(link)) return HandleShards(link);
   Detach(shards_.StreamClosed(link.number));
@@ -385,8 +382,8 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
 
 void OwnerLinks::StayOut() {
   spdlog::error(
-      "the pool took this node for dead, since another had its address, and no longer knows which changes it "
-      "has missed. It stays out until `rangewell recover` is told to keep or drop its replicas");
+      "the pool took this node for dead, as when another has had its address, and has no record of some of "
+      "its replicas. It stays out until `rangewell recover` is told to keep or drop its replicas");
   doubted_ = true;
   for (const Link& link : links_.all()) Detach(shards_.StreamClosed(link.number));
   SendHeartbeats();

@@ -78,13 +78,15 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
   return report;
 }
 
-// Changes leave tombstones for a drive, and for what an operator has kept, on the roster or not.
-bool ShardState::ForfeitAsStranger() {
-  if (!RestsOnRoster()) return false;
+void ShardState::Forfeit() {
   emptied_in_ = epoch_;
   listed_ = current_ = false;
   memory_synced_.reset();
-  return true;
+}
+
+void ShardState::Lapse() {
+  current_ = false;
+  (memory_synced_ ? *memory_synced_ : synced_) = kBeforeEveryBase;
 }
 
 void ShardState::NoteClaim(uint64_t server, Time until) {
@@ -135,7 +137,7 @@ bool ShardState::BeginInventory(const wire::ShardNews& news) {
   const bool new_run = std::exchange(new_run_, false);
   const auto catch_up = [&](Stamp& synced, Stamp base) {
     const bool behind = was_away && !kept_by_order_ && synced < base;
-    if (!behind || !news.takes_receipts())
+    if (!behind || !TakesReceipts(news))
       synced = std::max(synced, base);  // Or it stays behind, until a sync.
     if (behind && !new_run) emptied_in_ = epoch_;
     return behind;

@@ -23,7 +23,8 @@ class ShardState {
   uint64_t term() const { return term_; }
   bool current() const { return current_; }  // An owner has synced it in the node's present stay.
   bool from_disk() const { return from_disk_; }
-  // Whether it has replicas that are right only if changes have left tombstones for this run.
+  // Whether it has replicas that are right only if changes have left tombstones for this run. They do
+  // so for a drive, and for what an operator has kept, on the roster or not.
   bool RestsOnRoster() const { return listed_ && !only_from_disk() && !kept_by_order_; }
   bool only_from_disk() const { return from_disk_ && !memory_synced_; }
   // When it asked for its last grant that followed the sync of this attachment.
@@ -41,14 +42,18 @@ class ShardState {
   // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
   // If it has kept memory beside disks that are yet to be judged, the answer is for that memory.
   bool BeginInventory(const wire::ShardNews& news);
+  // Whether it lists what may have missed a change, for the owner to judge. Otherwise it drops that.
+  bool TakesReceipts(const wire::ShardNews& news) const { return news.takes_receipts() || has_lapsed(); }
   bool Sync();  // False unless an inventory has begun.
   void NoteGrant(Time asked, int64_t owner_clock_ns);
   // Nothing if the owner has been told how far the node has come.
   std::optional<wire::ShardReport> TakeProgress();
 
   void EndStay() { current_ = false; }
-  // The node has been off the roster. Says whether it must drop the shard, which is then as good as new.
-  bool ForfeitAsStranger();
+  // These two are for a shard that rests on the roster, when the node has been off that.
+  void Forfeit();  // An operator has given it up. It drops the shard, which is then as good as new.
+  void Lapse();    // It is behind every base until its next sync.
+  bool has_lapsed() const { return memory_synced_.value_or(synced_) == kBeforeEveryBase; }
   // Of the oldest label on the drives that take labels, if there are any.
   void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
   // Replicas that were put in that epoch, or before, may be missing though they were not evicted.
@@ -56,6 +61,7 @@ class ShardState {
 
  private:
   enum class Stage : uint8_t { kAttached, kListing, kSynced };
+  static constexpr Stamp kBeforeEveryBase{0, -1};
 
   uint64_t epoch_ = 0;  // The highest that it has accepted.
   uint64_t term_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -11,12 +12,12 @@ namespace {
 void BeginInventory(ShardState& state, const wire::ShardNews& news, ShardTable::Effects& effects) {
   if (!state.current()) effects.without_relays.insert(news.index());
   const Behind behind{state.BeginInventory(news), state.only_from_disk(), wire::StampOf(news.list_from())};
-  if (news.takes_receipts()) {
+  if (state.TakesReceipts(news)) {
     if (behind.missed_changes || state.from_disk()) effects.behind[news.index()] = behind;
   } else if (behind.missed_changes) {
     (state.only_from_disk() ? effects.emptied_but_for_disks : effects.emptied).insert(news.index());
   }
-  if (state.from_disk() && !news.takes_receipts())
+  if (state.from_disk() && !state.TakesReceipts(news))
     effects.oldest_labels[news.index()] = wire::StampOf(news.list_from());
   effects.to_list[news.index()] = state.term();
 }
@@ -117,9 +118,10 @@ ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaH
   return effects;
 }
 
-bool ShardTable::WouldForfeit(const wire::Grant& grant) const {
-  return lease_.WasStranger(grant) &&
-         std::ranges::any_of(shards_, [](const Shard& shard) { return shard.state.RestsOnRoster(); });
+bool ShardTable::HasLapsed(uint64_t server, const std::string& key) const {
+  if (shards_.empty()) return false;
+  const Shard& shard = shards_[ShardOf(StableHash(key), shards_.size())];
+  return shard.server == server && shard.state.has_lapsed();
 }
 
 // While a lease runs no change passes the node by, so its shards stay current. That is for a new generation.
@@ -130,13 +132,16 @@ bool ShardTable::TakeGrant(const wire::Grant& grant, Time asked, Time now, Effec
     ShardState& state = shards_[index].state;
     const bool was_current = state.current();
     if (now >= lease_.ends()) state.EndStay();
-    const bool forfeited = stranger && state.ForfeitAsStranger();
-    if (forfeited) {
+    const bool was_passed_by = stranger && state.RestsOnRoster();
+    if (was_passed_by && grant.may_have_lapsed()) {
+      state.Lapse();
+    } else if (was_passed_by) {
+      state.Forfeit();
       effects.without_relays.insert(index);
       effects.emptied.insert(index);
     }
     // Its owner goes by what the node has told it.
-    if (forfeited || state.current() != was_current || state.listing_began()) Lapse(index, effects);
+    if (was_passed_by || state.current() != was_current || state.listing_began()) Lapse(index, effects);
     effects.current_changed = true;
   }
   lease_.TakeGrant(grant, asked);

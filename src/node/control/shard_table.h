@@ -51,7 +51,8 @@ class ShardTable {
   std::vector<bool> Current() const;
   Time OldestSync() const;  // Long ago, if a shard is not attached.
 
-  bool WouldForfeit(const wire::Grant& grant) const;  // Any shard, as a stranger.
+  // As in a ShardState, of the key's shard, if that is attached to the server.
+  bool HasLapsed(uint64_t server, const std::string& key) const;
   Effects TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat, Time now);
   void ExtendClaims(uint64_t server, Time until);    // Of the shards that are attached to it.
   std::set<uint32_t> StreamClosed(uint64_t server);  // Gives the shards that are detached.

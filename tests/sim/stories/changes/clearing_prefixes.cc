@@ -126,6 +126,17 @@ TEST_P(ClearingPrefixes, ThoseThatReceiptsCannotTellApartAreRefusedBeforeTheyFil
   EXPECT_EQ(Clear("users/kept/").cleared, 1);
 }
 
+TEST_P(ClearingPrefixes, ButNotForTheSakeOfARunThatHasCrashed) {
+  Begin({.shards = 1});
+  Put("users/0/a");
+  Restart(*Holders("users/0/a").at(0));
+  sim->RunFor(11min);
+  ASSERT_EQ(Head("users/0/a").receipt_cells_size(), 1);
+  sim->ledger().space = {.quota = 8 * kKiB};
+  for (int i = 0; i < 30; ++i) EXPECT_CODE(Clear("users/" + std::to_string(i) + "/"), kOk);
+  sim->ledger().space = {};
+}
+
 // A known issue.
 TEST_P(ClearingPrefixes, OneTenantsStillGetAnothersRefused) {
   Begin({.nodes = 1, .replicas = 1, .shards = 1});

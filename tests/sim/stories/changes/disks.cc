@@ -774,6 +774,8 @@ TEST_P(Disks, ThoseOfANodeThatIsDownOutlastAnyChangesOfOtherKeys) {
   sim->Start(*holder);
   ExpectServed(*holder);
   sim->RunFor(kCheckpointed);
+  EXPECT_EQ(Head("k").receipt_cells_size(), 1);  // For its earlier run, which may yet be alive.
+  ASSERT_TRUE(sim->Forget("absent").ok());
   EXPECT_EQ(Head("k").receipt_cells_size(), 0);
   Restart(*holder);
   ExpectServed(*holder);
@@ -888,7 +890,7 @@ TEST_P(Disks, OneThatIsLeftOutCanBeForgottenBesideItsClone) {
 }
 
 // It cannot be told from an old copy of a drive that has moved. With the later seeds the clone is down by
-// then.
+// then. With the first, an operator has ended the receipts of the run that crashed.
 TEST_P(Disks, AnOriginalThatNeverRanBesideItsCloneKeepsOnlyWhatHasAReceipt) {
   BeginWithOneCopy();
   sim->Kill(*holder);
@@ -900,11 +902,12 @@ TEST_P(Disks, AnOriginalThatNeverRanBesideItsCloneKeepsOnlyWhatHasAReceipt) {
   sim->Start(clone);
   ExpectServed(clone);
   sim->RunFor(kCheckpointed);
+  if (GetParam() == 1) EXPECT_TRUE(sim->Forget("absent").ok());
   sim->Start(*holder);
   ChangeOtherKeys();
   if (GetParam() > 2) sim->Kill(clone), sim->RunFor(5s);
   StartFromBackup(*holder);
-  GetParam() > 2 ? ExpectServed(*holder) : ExpectNeverServed(*holder);
+  GetParam() > 1 ? ExpectServed(*holder) : ExpectNeverServed(*holder);
   EXPECT_CODE(Read("k", 0, 5s), kOk);
 }
 

@@ -1,4 +1,5 @@
 // What other nodes do meanwhile costs a node that is away nothing.
+#include "stories/ledger/overflow.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -24,6 +25,23 @@ TEST_P(CrowdsOfRuns, OverAThousandAbsentRunsShutNoSleeperOut) {
   Restart(crashing);
   sim->RunFor(20s);
   EXPECT_GT(AbsentRuns(), 1024);
+  sim->Resume(sleeper);
+  sim->RunFor(3s);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+// Each dead run leaves receipts, and they are more than the head can list.
+TEST_P(CrowdsOfRuns, DeadRunsReceiptsTakeNoRoomFromASleepers) {
+  Begin(
+      {.nodes = 2, .metas = 1, .replicas = 1, .shards = 1, .node_memory = 1 << 20, .max_events = UINT64_MAX});
+  Program& sleeper = PutOnAbsentNode("k");
+  for (int run = 0; run < 1050; ++run) {
+    ASSERT_TRUE(sim->Await(sim->Put(0, "run " + std::to_string(run), 1, 30s)).yes);
+    Restart(NodeOtherThan(sleeper));
+    sim->RunFor(4s);
+  }
+  EXPECT_EQ(Head("k").receipt_cells_size(), 1024);
+  ChangeManyOtherKeys(*sim);
   sim->Resume(sleeper);
   sim->RunFor(3s);
   EXPECT_CODE(Read("k"), kOk);
