@@ -113,7 +113,7 @@ class Shard {
   Tenure tenure_;
   Catalog catalog_{services_, tenure_};
   AbsentHolders absent_holders_{catalog_};
-  Retirements retirements_{catalog_};
+  Retirements retirements_{catalog_, absent_holders_};
   Clears clears_{catalog_, retirements_};
   Reconciler reconciler_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, reconciler_};

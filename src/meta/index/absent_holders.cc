@@ -86,6 +86,28 @@ AbsentHolders::AbsentHolders(Catalog& catalog)
   Tick();
 }
 
+std::optional<Version> AbsentHolders::VersionAway(std::string_view key) const {
+  const Tombstones& tombstones = catalog_.tenure().tombstones();
+  if (!tombstones.loaded()) return std::nullopt;
+  for (const Receipts::Vouched& vouched : receipts_.VersionsOf(key)) {
+    if (vouched.put != Stamp() && !tombstones.Ends(key, vouched.put) &&
+        !catalog_.HasExpired(Origin{.expires_ms = vouched.expires_ms}) && IsAway(vouched.holder))
+      return vouched.version;
+  }
+  return std::nullopt;
+}
+
+// Receipts outlast a return by some seconds, and some are for what was only damaged or evicted.
+bool AbsentHolders::IsAway(Receipts::Run run) const {
+  const NodeInfo* node = OnRoster(catalog_, run);
+  if (node != nullptr && !node->up() && node->farewell == NodeInfo::kNone) return true;
+  return std::ranges::any_of(receipts_.HolderOf(run).drives, [&](uint64_t drive) {
+    return std::ranges::none_of(services_.roster.up(), [&](const NodeInfo& each) {
+      return each.heartbeat.silent_drives() == 0 && std::ranges::count(each.heartbeat.drives(), drive) > 0;
+    });
+  });
+}
+
 void AbsentHolders::Tick() {
   timer_->Set(services_.loop.Now() + kHeartbeatInterval, [this] { Tick(); });
   if (!catalog_.tenure().open() || !services_.membership.confirmed() || !passing_for_.empty() ||

@@ -18,6 +18,10 @@ class AbsentHolders {
  public:
   explicit AbsentHolders(Catalog& catalog);
 
+  // Stands for a version of the key that is alive, and would come back with a node or a drive that is away.
+  // The index need not know of it.
+  std::optional<Version> VersionAway(std::string_view key) const;
+
   // These two take the addresses that `rangewell forget` does, and Forget follows the keeper's.
   bool Names(const std::string& address) const { return !ToForget(address).empty(); }
   void Forget(const std::string& address);
@@ -29,6 +33,7 @@ class AbsentHolders {
     bool passed = false;
   };
 
+  bool IsAway(Receipts::Run run) const;
   void Tick();
   void FindNodesAway();
   void ContinuePass();

@@ -165,8 +165,10 @@ void Catalog::IssueReceipt(const Entry& entry, const Copy& copy) {
   const bool only_on_a_drive = attached(node.id) || node.farewell == NodeInfo::kLeftDisks;
   const bool may_return =
       only_on_a_drive ? tenure_.log().draft().head.has_checkpoint() : tenure_.places().IsWelcome(node.id);
-  if (alive && may_return && copy.state != Copy::kGone && copy.state != Copy::kRelay)
-    tenure_.tombstones().receipts().Issue(node, entry.key, entry.version, entry.digest.str());
+  if (!alive || !may_return || copy.state == Copy::kGone || copy.state == Copy::kRelay) return;
+  Origin origin = entry.origin;
+  if (!entry.described) origin.stamp = StampAt(tenure_.epoch(), kLongAgo);  // A mirror has no stamps.
+  tenure_.tombstones().receipts().Issue(node, entry.key, entry.version, entry.digest.str(), origin);
 }
 
 // The standby must cease to know them before it loses any of their entries.

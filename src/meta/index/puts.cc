@@ -209,6 +209,8 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   if (catalog_.Find(commit.key(), version) != nullptr)
     return respond(wire::ResponseMessage(wire::INVALID, "the commit names a version that exists"));
 
+  const Entry* earlier = catalog_.Find(commit.key());
+  const uint64_t earlier_expires_ms = earlier != nullptr ? earlier->origin.expires_ms : 0;
   Entry& entry = catalog_.Begin(commit.key(), version);
   entry.phase = Entry::kPreparing;
   entry.origin = {catalog_.tenure().NextStamp(), static_cast<uint8_t>(holders.size()),
@@ -225,7 +227,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   catalog_.KeepManifest(entry, manifest->bytes());
   Prepare(entry,
           std::make_shared<Put>(Put{commit.key(), version, entry.serial, holders, AttachmentsOf(holders),
-                                    commit.ttl_ms(), writer_host, std::move(respond)}));
+                                    commit.ttl_ms(), writer_host, std::move(respond), earlier_expires_ms}));
 }
 
 void Puts::StartTtl(Entry& entry, uint64_t ttl_ms, std::optional<uint64_t> from_ms) {
@@ -284,7 +286,7 @@ void Puts::Abort(const Put& put) {
   if (entry != nullptr) {
     entry->phase = Entry::kLive;
     entry->described = false;
-    entry->origin.expires_ms = 0;
+    entry->origin.expires_ms = put.earlier_expires_ms;
     reconciler_.Review(*entry);
   }
   if (aborted_.size() == kAbortsRemembered) aborted_.pop_front();

@@ -50,6 +50,7 @@ class Puts {
     uint64_t ttl_ms;
     std::string writer_host;
     Respond respond;
+    uint64_t earlier_expires_ms = 0;  // Of the lost version that it replaces, which outlives an abort.
   };
   using PutPtr = std::shared_ptr<Put>;
 

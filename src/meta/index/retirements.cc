@@ -12,6 +12,19 @@ constexpr size_t kMaxWaiting = 1024;
 // Those that wait must keep asking for the floor.
 constexpr Duration kLookAgainAfter = 500ms;
 
+// The caller asks again with these two.
+wire::Message Found(const Version& version, Stamp found_at) {
+  wire::Message found = wire::ResponseMessage(wire::EXISTS);
+  wire::SetVersion(found.mutable_response()->mutable_version(), version);
+  wire::SetStamp(found.mutable_response()->mutable_found_at(), found_at);
+  return found;
+}
+
+// A version that was found by its receipt may have come back since.
+bool IsMeant(const Entry& entry, const Version& found) {
+  return found == entry.version || found == Receipts::StandIn(entry.key, entry.version, entry.digest.view());
+}
+
 }  // namespace
 
 void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
@@ -39,12 +52,11 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
     const bool is_certain = entry->described && catalog_.IsThereToRemove(*entry) && !unheard.leased &&
                             !catalog_.UnheardOf(nullptr).awaited;
     if (!is_certain && catalog_.StandingOf(*entry) == Catalog::Standing::kUnknown) return wait();
-    if (catalog_.IsThereToRemove(*entry)) {
-      wire::Message found = wire::ResponseMessage(wire::EXISTS);
-      wire::SetVersion(found.mutable_response()->mutable_version(), entry->version);
-      wire::SetStamp(found.mutable_response()->mutable_found_at(), before);
-      return respond(std::move(found));
-    }
+    if (catalog_.IsThereToRemove(*entry)) return respond(Found(entry->version, before));
+  }
+  if (!remove.has_version() && (entry == nullptr || entry->phase == Entry::kLive)) {
+    if (const std::optional<Version> away = absent_holders_.VersionAway(remove.key()))
+      return respond(Found(*away, before));
   }
 
   // A version that is not there for this caller to remove may be on a disk or an unknown node, and must not
@@ -54,7 +66,7 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
     services_.feed.WhenMirrored(catalog_.shard(),
                                 [respond, answer] { respond(wire::ResponseMessage(answer)); });
   };
-  if (entry != nullptr && (!remove.has_version() || entry->version == wire::VersionOf(remove.version())))
+  if (entry != nullptr && (!remove.has_version() || IsMeant(*entry, wire::VersionOf(remove.version()))))
     return Retire(*entry, entry->key, catalog_.tenure().NextStamp(), std::move(done));
   if (unheard.leased) return wait();
   catalog_.tenure().tombstones().Add(remove.key(), before, /*of_put=*/false, std::move(done));

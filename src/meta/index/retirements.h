@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "meta/index/catalog.h"
+#include "meta/index/absent_holders.h"
 
 namespace rangewell::meta {
 
@@ -14,7 +14,8 @@ namespace rangewell::meta {
 // nothing yet, such as a node that an operator has just had kept.
 class Retirements {
  public:
-  explicit Retirements(Catalog& catalog) : catalog_(catalog), services_(catalog.services()) {}
+  Retirements(Catalog& catalog, const AbsentHolders& absent_holders)
+      : catalog_(catalog), absent_holders_(absent_holders), services_(catalog.services()) {}
 
   // Is called only while the owner is confirmed.
   void Remove(const wire::Remove& remove, const Respond& respond);
@@ -40,6 +41,7 @@ class Retirements {
   void Finish(const std::string& key);
 
   Catalog& catalog_;
+  const AbsentHolders& absent_holders_;
   Services& services_;
   std::map<std::string, Retirement> retirements_;
   Time advance_at_ = kNever;

@@ -50,8 +50,16 @@ bool Receipts::Take(const ledger::Cell& cell) {
   account.holder.drives.insert(stored.drives().begin(), stored.drives().end());
   account.cells.push_back(id);
   account.written += stored.keys_size();
-  for (int i = 0; i < stored.keys_size(); ++i)
-    in_force_.insert({stored.keys(i), stored.versions(i), account.number});
+  const int described =
+      std::min({stored.put_epochs_size(), stored.put_times_size(), stored.expires_ms_size()});
+  for (int i = 0; i < stored.keys_size(); ++i) {
+    Receipt receipt{stored.keys(i), stored.versions(i), account.number};
+    if (i < described) {
+      receipt.put = {stored.put_epochs(i), stored.put_times(i)};
+      receipt.expires_ms = stored.expires_ms(i);
+    }
+    in_force_.insert(receipt);
+  }
   if (!stored.with_folders()) in_force_.insert({kAnyFolder, 0, account.number});
   return true;
 }
@@ -96,6 +104,23 @@ bool Receipts::Has(std::string_view key, const Version& version, std::string_vie
   return found != in_force_.end() && found->key == wanted.key && found->version == wanted.version;
 }
 
+std::vector<Receipts::Vouched> Receipts::VersionsOf(std::string_view key) const {
+  std::vector<Vouched> versions;
+  if (in_force_.empty()) return versions;
+  const HashOfKey hash = HashOf(key);
+  for (auto at = in_force_.lower_bound({hash}); at != in_force_.end() && at->key == hash; ++at) {
+    const auto issuer =
+        std::ranges::find(accounts_, at->account, [](const auto& each) { return each.second.number; });
+    if (issuer != accounts_.end())
+      versions.push_back({issuer->first, {0, at->version}, at->put, at->expires_ms});
+  }
+  return versions;
+}
+
+Version Receipts::StandIn(std::string_view key, const Version& version, std::string_view digest) {
+  return {0, HashOf(key, version, digest)};
+}
+
 Receipts::Account& Receipts::AccountOf(Run run) {
   Account& account = accounts_[run];
   if (account.number == 0) account.number = ++last_account_;
@@ -103,12 +128,12 @@ Receipts::Account& Receipts::AccountOf(Run run) {
 }
 
 void Receipts::Issue(const NodeInfo& holder, std::string_view key, const Version& version,
-                     std::string_view digest) {
+                     std::string_view digest, const Origin& origin) {
   Account& account = AccountOf(Run::Of(holder));
   if (account.written + account.unwritten.size() + 3 > budget_()) return;
-  Add(account, HashOf(NamespacePrefixOf(key)), 0);
-  if (FolderOf(key) != NamespacePrefixOf(key)) Add(account, HashOfFolder(key), 0);
-  Add(account, HashOf(key), HashOf(key, version, digest));
+  Add(account, HashOf(NamespacePrefixOf(key)));
+  if (FolderOf(key) != NamespacePrefixOf(key)) Add(account, HashOfFolder(key));
+  Add(account, HashOf(key), HashOf(key, version, digest), origin);
   account.holder.drives.insert(holder.heartbeat.drives().begin(), holder.heartbeat.drives().end());
 }
 
@@ -119,8 +144,8 @@ void Receipts::NoteDrive(uint64_t address, uint64_t drive) {
   }
 }
 
-void Receipts::Add(Account& account, HashOfKey key, uint64_t version) {
-  const Receipt receipt{key, version, account.number};
+void Receipts::Add(Account& account, HashOfKey key, uint64_t version, const Origin& origin) {
+  const Receipt receipt{key, version, account.number, origin.stamp, origin.expires_ms};
   if (!in_force_.insert(receipt).second) return;
   account.unwritten.push_back(receipt);
   account.holder.issued = StampAt(log_.epoch(), services_.loop.Now());
@@ -167,6 +192,9 @@ size_t Receipts::WriteSome(Run run) {
   for (const Receipt& receipt : std::span(account.unwritten).first(count)) {
     stored.add_keys(receipt.key);
     stored.add_versions(receipt.version);
+    stored.add_put_epochs(receipt.put.epoch);
+    stored.add_put_times(receipt.put.time);
+    stored.add_expires_ms(receipt.expires_ms);
   }
   account.unwritten.erase(account.unwritten.begin(),
                           account.unwritten.begin() + static_cast<ptrdiff_t>(count));

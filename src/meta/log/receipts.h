@@ -39,6 +39,14 @@ class Receipts {
     bool presumed_dead = false;  // Its receipts last only while no others need the room.
   };
 
+  // What a receipt says of its version. The stamp is no earlier than its put's, or is 0 if it is unknown.
+  struct Vouched {
+    Run holder;
+    Version version;  // It only stands for the real one: see StandIn.
+    Stamp put;
+    uint64_t expires_ms = 0;
+  };
+
   // `budget` says how many the ledger may have.
   Receipts(Services& services, ShardLog& log, std::function<size_t()> budget)
       : services_(services), log_(log), budget_(std::move(budget)) {}
@@ -55,9 +63,12 @@ class Receipts {
   bool MayHaveFolder(HashOfKey folder) const;  // Whether one may be for a key in it.
   bool LackFolders() const;                    // Some are of an earlier release, and so may be for any.
   bool Has(std::string_view key, const Version& version, std::string_view digest) const;
+  std::vector<Vouched> VersionsOf(std::string_view key) const;
+  static Version StandIn(std::string_view key, const Version& version, std::string_view digest);
 
   // The version is alive, and no change of its key is under way. The receipt is in force at once.
-  void Issue(const NodeInfo& holder, std::string_view key, const Version& version, std::string_view digest);
+  void Issue(const NodeInfo& holder, std::string_view key, const Version& version, std::string_view digest,
+             const Origin& origin);
   void NoteDrive(uint64_t address, uint64_t drive);  // It was last there.
   // Writes one cell of the holder's receipts, and ends others' if they would not fit beside them. Says
   // how many it has written.
@@ -80,8 +91,12 @@ class Receipts {
     HashOfKey key = 0;
     uint64_t version = 0;  // A hash too. It is 0 for a namespace or a folder.
     uint64_t account = 0;
+    Stamp put = {};  // These two are as in Vouched.
+    uint64_t expires_ms = 0;
 
-    auto operator<=>(const Receipt&) const = default;
+    bool operator<(const Receipt& other) const {
+      return std::tie(key, version, account) < std::tie(other.key, other.version, other.account);
+    }
   };
   struct Account {
     uint64_t number = 0;
@@ -92,7 +107,7 @@ class Receipts {
   };
 
   Account& AccountOf(Run run);
-  void Add(Account& account, HashOfKey key, uint64_t version);
+  void Add(Account& account, HashOfKey key, uint64_t version = 0, const Origin& origin = {});
   bool MakeRoom(Run run, size_t count);
   void StrikeOffOtherCells();
 

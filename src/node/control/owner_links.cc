@@ -21,10 +21,12 @@ namespace {
 constexpr Duration kTakeoverSlack = 750ms;
 constexpr Duration kAwaitPartingFor = 250ms;
 
-void CountUnreadDrives(Store& store, size_t missing, wire::NodeHeartbeat& heartbeat) {
+void CountDrivesAway(Store& store, size_t missing, wire::NodeHeartbeat& heartbeat) {
   const auto logs = store.disk() != nullptr ? store.disk()->tier().logs() : std::vector<storage::DiskLog*>();
   const size_t unread = missing + std::ranges::count_if(logs, &storage::DiskLog::recovering);
   heartbeat.set_unread_drives(static_cast<uint32_t>(unread));
+  const auto is_silent = [](const storage::DiskLog* log) { return log->stalled() || log->away(); };
+  heartbeat.set_silent_drives(static_cast<uint32_t>(std::ranges::count_if(logs, is_silent)));
 }
 
 }  // namespace
@@ -217,7 +219,7 @@ wire::Message OwnerLinks::Heartbeat() const {
   heartbeat.set_doubted(doubted_);
   heartbeat.set_blank_drive(false);
   if (disk_labels_) disk_labels_->Describe(heartbeat);
-  CountUnreadDrives(store_, config_.missing_drives, heartbeat);
+  CountDrivesAway(store_, config_.missing_drives, heartbeat);
   heartbeat.set_may_rest(MayRest() && !heartbeat.awaits_drive());
   shards_.lease().AddTo(heartbeat);
   heartbeat.set_quotas_revision(quotas_.quotas_revision());

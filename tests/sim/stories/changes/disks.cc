@@ -1156,14 +1156,16 @@ TEST_P(Disks, OneThatIsSilentForLessThanALeaseCausesNoMiss) {
   ExpectServed(*holder);
 }
 
-// A known issue. Its node reports those replicas as lost, so the owner forgets them.
-TEST_P(Disks, ARemoveStillSaysFalseOfWhatOnlyAHeldOneHas) {
+// Its node reports those replicas as lost, so only their receipts tell of them.
+TEST_P(Disks, OnlyTheFirstRemoveSaysTrueOfWhatOnlyAHeldOneHas) {
   BeginWithOneCopy(/*drives=*/1);
   Silence();
   AwaitMissForSilence();
+  if (GetParam() > 2) sim->RunFor(30s), RestartMetas(), sim->RunFor(20s);
   const Call& remove = Remove("k");
   EXPECT_CODE(remove, kOk);
-  KNOWN_ISSUE(remove.yes);
+  EXPECT_TRUE(remove.yes);
+  EXPECT_FALSE(Remove("k").yes);
   EndSilence();
   Until([&] { return HeldDrives() == 0; });
   EXPECT_CODE(Read("k", 0, 15s), kMiss);
