@@ -36,10 +36,11 @@ class Returns {
     for (const NodeList::Drive& drive : catalog.tenure().checkpoints().drives().Named())
       ++drives_[drive.id].names;
     for (const NodeInfo& node : catalog.services().roster.up()) {
-      if (!HasCaughtUp(node)) continue;
+      const Attachment& attachment = catalog.tenure().attachments()[node.id];
+      if (!catalog.attached(node.id) || !attachment.current) continue;
       addresses_.insert(StableHash(node.address()));
-      for (const uint64_t id : node.heartbeat.drives())
-        drives_[id].labels.push_back(catalog.tenure().attachments()[node.id].label);
+      memories_.insert(node.incarnation());  // It may have had another address.
+      for (const uint64_t id : node.heartbeat.drives()) drives_[id].labels.push_back(attachment.label);
     }
   }
 
@@ -55,7 +56,8 @@ class Returns {
       replaced = true;
     }
     const NodeInfo* node = catalog_.services().roster.FindRun(run.hash());
-    if (node != nullptr && (HasCaughtUp(*node) || node->farewell == NodeInfo::kGoodbye)) return kNeedless;
+    if (memories_.contains(run.incarnation) || (node != nullptr && node->farewell == NodeInfo::kGoodbye))
+      return kNeedless;
     if (run.incarnation == 0 || (node != nullptr && node->farewell == NodeInfo::kLeftDisks))
       return replaced ? kNeedless : kAwaited;
     return OnRoster(catalog_, run) == nullptr || node->succeeded() ? kPresumedDead : kAwaited;
@@ -67,12 +69,8 @@ class Returns {
     absl::InlinedVector<std::optional<Stamp>, 1> labels;
   };
 
-  bool HasCaughtUp(const NodeInfo& node) const {
-    return catalog_.attached(node.id) && catalog_.tenure().attachments()[node.id].current;
-  }
-
   const Catalog& catalog_;
-  absl::flat_hash_set<uint64_t> addresses_;
+  absl::flat_hash_set<uint64_t> addresses_, memories_;
   absl::flat_hash_map<uint64_t, Drive> drives_;
 };
 

@@ -44,12 +44,12 @@ bool Receipts::Take(const ledger::Cell& cell) {
     log_.DeleteWhenLanded(cell.key);
     return true;
   }
-  Account& account = AccountOf({stored.address(), stored.run()});
+  // An earlier release wrote a clear's receipt only once for each address, so those cells stay together.
+  Account& account = AccountOf({stored.address(), stored.put_epochs().empty() ? 0 : stored.run()});
   if (std::ranges::count(account.cells, id) > 0) return true;  // It was written since the scan began.
   account.holder.issued = std::max(account.holder.issued, wire::StampOf(stored.issued()));
   account.holder.drives.insert(stored.drives().begin(), stored.drives().end());
   account.cells.push_back(id);
-  account.written += stored.keys_size();
   const int described =
       std::min({stored.put_epochs_size(), stored.put_times_size(), stored.expires_ms_size()});
   for (int i = 0; i < stored.keys_size(); ++i) {
@@ -58,9 +58,9 @@ bool Receipts::Take(const ledger::Cell& cell) {
       receipt.put = {stored.put_epochs(i), stored.put_times(i)};
       receipt.expires_ms = stored.expires_ms(i);
     }
-    in_force_.insert(receipt);
+    Enforce(account, receipt);
   }
-  if (!stored.with_folders()) in_force_.insert({kAnyFolder, 0, account.number});
+  if (!stored.with_folders()) Enforce(account, {kAnyFolder, 0, account.number});
   return true;
 }
 
@@ -68,9 +68,15 @@ void Receipts::EndLoad() {
   if (!std::exchange(loading_, false)) return;
   const int listed = log_.draft().head.receipt_cells_size();
   StrikeOffOtherCells();
-  if (log_.draft().head.receipt_cells_size() < listed)
+  if (log_.draft().head.receipt_cells_size() < listed) {
     spdlog::error("the ledger has lost receipts of shard {}, so an absent node may lose objects",
                   log_.shard());
+    for (const Run run : Runs()) {
+      if (run.incarnation != 0) continue;  // Its cells stand alone.
+      Release(accounts_.at(run).number);
+      End(run);
+    }
+  }
   log_.WhenCounted(lifetime_.Guard([this] { unsure_ = false; }));
 }
 
@@ -130,11 +136,18 @@ Receipts::Account& Receipts::AccountOf(Run run) {
 void Receipts::Issue(const NodeInfo& holder, std::string_view key, const Version& version,
                      std::string_view digest, const Origin& origin) {
   Account& account = AccountOf(Run::Of(holder));
-  if (account.written + account.unwritten.size() + 3 > budget_()) return;
-  Add(account, HashOf(NamespacePrefixOf(key)));
-  if (FolderOf(key) != NamespacePrefixOf(key)) Add(account, HashOfFolder(key));
-  Add(account, HashOf(key), HashOf(key, version, digest), origin);
+  if (account.in_force + 3 > budget_()) return;
   account.holder.drives.insert(holder.heartbeat.drives().begin(), holder.heartbeat.drives().end());
+  const Receipt receipt{HashOf(key), HashOf(key, version, digest), account.number, origin.stamp,
+                        origin.expires_ms};
+  if (!Enforce(account, receipt)) return;
+  const HashOfKey name_space = HashOf(NamespacePrefixOf(key));
+  const std::array clears{name_space,
+                          FolderOf(key) != NamespacePrefixOf(key) ? HashOfFolder(key) : name_space};
+  for (const HashOfKey clear : clears) Enforce(account, {clear, 0, account.number});
+  account.unwritten.push_back({receipt, clears});
+  account.holder.issued = StampAt(log_.epoch(), services_.loop.Now());
+  account.holder.first_unwritten = std::min(account.holder.first_unwritten, services_.loop.Now());
 }
 
 void Receipts::NoteDrive(uint64_t address, uint64_t drive) {
@@ -144,25 +157,29 @@ void Receipts::NoteDrive(uint64_t address, uint64_t drive) {
   }
 }
 
-void Receipts::Add(Account& account, HashOfKey key, uint64_t version, const Origin& origin) {
-  const Receipt receipt{key, version, account.number, origin.stamp, origin.expires_ms};
-  if (!in_force_.insert(receipt).second) return;
-  account.unwritten.push_back(receipt);
-  account.holder.issued = StampAt(log_.epoch(), services_.loop.Now());
-  account.holder.first_unwritten = std::min(account.holder.first_unwritten, services_.loop.Now());
+// False if it was in force already.
+bool Receipts::Enforce(Account& account, const Receipt& receipt) {
+  const bool is_new = in_force_.insert(receipt).second;
+  account.in_force += is_new ? 1 : 0;
+  return is_new;
+}
+
+void Receipts::Release(uint64_t account) {
+  absl::erase_if(in_force_, [&](const Receipt& receipt) { return receipt.account == account; });
 }
 
 // The dead go first, and take no other kind's room. Memory that is away is seldom seen again, so holders
 // without drives go next. Of each kind the oldest goes first.
-bool Receipts::MakeRoom(Run run, size_t count) {
+bool Receipts::MakeRoom(Run run) {
   while (true) {
-    size_t written = count;
+    size_t written = accounts_.at(run).in_force;
     std::optional<std::tuple<bool, bool, Stamp, Run>> first;
     for (const auto& [other, account] : accounts_) {
-      written += account.written;
+      if (other == run || account.cells.empty()) continue;
+      written += account.in_force;
       const std::tuple rank(!account.holder.presumed_dead, !account.holder.drives.empty(),
                             account.holder.issued, other);
-      if (other != run && account.written > 0 && (!first || rank < *first)) first = rank;
+      if (!first || rank < *first) first = rank;
     }
     if (!first || (written <= budget_() && log_.draft().head.receipt_cells_size() < kMaxCells)) return true;
     const Run next = std::get<Run>(*first);
@@ -177,8 +194,7 @@ bool Receipts::MakeRoom(Run run, size_t count) {
 
 size_t Receipts::WriteSome(Run run) {
   Account& account = accounts_.at(run);
-  const size_t count = std::min(account.unwritten.size(), kPerCell);
-  if (!MakeRoom(run, count)) {
+  if (!MakeRoom(run)) {
     End(run);
     return 0;
   }
@@ -189,20 +205,24 @@ size_t Receipts::WriteSome(Run run) {
   stored.set_run(run.incarnation);
   stored.mutable_drives()->Assign(account.holder.drives.begin(), account.holder.drives.end());
   wire::SetStamp(stored.mutable_issued(), account.holder.issued);
-  for (const Receipt& receipt : std::span(account.unwritten).first(count)) {
+  std::set<Receipt> receipts;
+  auto next = account.unwritten.begin();
+  for (; next != account.unwritten.end() && receipts.size() + 3 <= kPerCell; ++next) {
+    receipts.insert(next->receipt);
+    for (const HashOfKey clear : next->clears) receipts.insert({clear});
+  }
+  for (const Receipt& receipt : receipts) {
     stored.add_keys(receipt.key);
     stored.add_versions(receipt.version);
     stored.add_put_epochs(receipt.put.epoch);
     stored.add_put_times(receipt.put.time);
     stored.add_expires_ms(receipt.expires_ms);
   }
-  account.unwritten.erase(account.unwritten.begin(),
-                          account.unwritten.begin() + static_cast<ptrdiff_t>(count));
+  account.unwritten.erase(account.unwritten.begin(), next);
   if (account.unwritten.empty()) {
     account.unwritten.shrink_to_fit();
     account.holder.first_unwritten = kNever;
   }
-  account.written += count;
   if (head.receipt_cells_size() < kMaxCells) {
     const auto id = static_cast<uint32_t>(services_.loop.Random());
     services_.writer.Write(CheckedCell(keys::ReceiptCell(log_.shard(), id), stored));
@@ -210,22 +230,22 @@ size_t Receipts::WriteSome(Run run) {
     head.add_receipt_cells(id);
     head.set_receipts_kept_in(log_.term());
   }
-  return count;
+  return receipts.size();
 }
 
 // They stay in force until no later owner can find them.
 void Receipts::End(Run run) {
   const Account ended = std::move(accounts_.extract(run).mapped());
-  const auto release = [this, number = ended.number] {
-    absl::erase_if(in_force_, [&](const Receipt& receipt) { return receipt.account == number; });
-  };
   if (ended.cells.empty()) {
-    for (const Receipt& receipt : ended.unwritten) in_force_.erase(receipt);
+    for (const auto& [receipt, clears] : ended.unwritten) {
+      in_force_.erase(receipt);
+      for (const HashOfKey clear : clears) in_force_.erase({clear, 0, ended.number});
+    }
     return;
   }
   for (const uint32_t id : ended.cells) log_.DeleteWhenLanded(keys::ReceiptCell(log_.shard(), id));
   StrikeOffOtherCells();
-  log_.WhenWitnessed(lifetime_.Guard(release));
+  log_.WhenWitnessed(lifetime_.Guard([this, number = ended.number] { Release(number); }));
 }
 
 void Receipts::PresumeDead(Run run, bool presumed) {

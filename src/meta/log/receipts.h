@@ -4,12 +4,13 @@
 // key logs a tombstone, and the latest of those is never trimmed. So whoever brings that version, however far
 // behind the base or the checkpoint, may keep it unless a tombstone ends it.
 //
-// That holds for any set of receipts, so losing some can cost objects, but never revives one.
+// That holds for any set of cells, so losing some can cost objects, but never revives one.
 // journal/receipts.md has the argument.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <map>
 #include <set>
 
@@ -25,7 +26,7 @@ class Receipts {
  public:
   struct Run {
     uint64_t address = 0;         // Its hash.
-    Incarnation incarnation = 0;  // 0 if only its drives are known.
+    Incarnation incarnation = 0;  // 0 stands for whatever was at that address.
 
     static Run Of(const NodeInfo& node) { return {StableHash(node.address()), node.incarnation()}; }
     RunHash hash() const { return address ^ incarnation; }
@@ -98,17 +99,24 @@ class Receipts {
       return std::tie(key, version, account) < std::tie(other.key, other.version, other.account);
     }
   };
+  // A version's receipt is good only beside those that keep its clears' tombstones. So each cell has these
+  // too.
+  struct Unwritten {
+    Receipt receipt;
+    std::array<HashOfKey, 2> clears;  // Its namespace's and its folder's, which may be the same.
+  };
   struct Account {
     uint64_t number = 0;
     Holder holder;
     std::vector<uint32_t> cells;
-    size_t written = 0;
-    std::vector<Receipt> unwritten;
+    size_t in_force = 0;
+    std::vector<Unwritten> unwritten;
   };
 
   Account& AccountOf(Run run);
-  void Add(Account& account, HashOfKey key, uint64_t version = 0, const Origin& origin = {});
-  bool MakeRoom(Run run, size_t count);
+  bool Enforce(Account& account, const Receipt& receipt);
+  void Release(uint64_t account);
+  bool MakeRoom(Run run);
   void StrikeOffOtherCells();
 
   Services& services_;

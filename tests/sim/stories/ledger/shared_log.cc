@@ -171,6 +171,29 @@ TEST_P(SharedLog, ACellOfReceiptsThatWasMissedCountsForNothingWhenItIsBack) {
   EXPECT_FALSE(ReturnsWith(version));
 }
 
+// The sleeper's receipts fill two cells, and each seed loses another. The objects are another tenant's.
+TEST_P(SharedLog, TheLossOfOneCellOfReceiptsUndoesNoClear) {
+  Begin({.nodes = 2, .metas = 1, .shedding = false, .shards = 1});
+  sleeper = &sim->nodes()[0];
+  client::Engine& other = *sim->StartTenant("other", nullptr).client;
+  for (size_t i = 1; i <= 1400; ++i) {
+    other.PutAsync(std::to_string(i), {}, {}, [](const Result<bool>&) {});
+    if (i % 100 == 0) Until([&] { return sleeper->node->stats().replicas == i; });
+  }
+  MakeAbsent(*sleeper);
+  bool cleared = false;
+  other.ClearAsync({30s}, [&](const auto& result) { cleared = result.ok(); });
+  Until([&] { return cleared; });
+  ASSERT_EQ(ReceiptCells().size(), 2U);
+  EditLedger([&](LedgerService::Contents& contents) {
+    contents.cells.erase(meta::keys::ReceiptCell(0, Head("k").receipt_cells(GetParam() % 2)));
+  });
+  ChangeManyOtherKeys(*sim);
+  sim->Resume(*sleeper);
+  sim->RunFor(10s);
+  EXPECT_EQ(sleeper->node->stats().replicas, 0);
+}
+
 TEST_P(SharedLog, ForgettingANodeEndsItsReceipts) {
   ForgetAllButTheReceipts();
   RestartMetas();
