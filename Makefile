@@ -138,6 +138,8 @@ test-model: ## Check the model of the metadata protocol on MODEL_SEEDS seeds of 
 	build-model/receipts-model 100000
 	$(CXX) -std=c++20 -O2 tests/model/puts.cpp -o build-model/puts-model
 	build-model/puts-model
+	$(CXX) -std=c++20 -O2 tests/model/late_puts.cpp -o build-model/late-puts-model
+	build-model/late-puts-model
 	$(CXX) -std=c++20 -O2 tests/model/membership/*.cpp -o build-model/membership-model
 	build-model/membership-model one check 1 $(MODEL_SEEDS)
 	build-model/membership-model one check 10000000 $(MODEL_SEEDS)

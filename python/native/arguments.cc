@@ -120,6 +120,17 @@ std::optional<Duration> ToTtl(nb::handle seconds) {
   return std::max<Duration>(FromSeconds(value), 1ns);
 }
 
+std::optional<std::chrono::system_clock::time_point> ToDate(nb::handle seconds) {
+  if (seconds.is_none()) return std::nullopt;
+  const double value = PyBool_Check(seconds.ptr()) ? -1 : PyFloat_AsDouble(seconds.ptr());
+  if (!(value >= 0 && value < Seconds(Duration::max()))) {
+    PyErr_Clear();
+    RaiseInvalid(std::string("as_of must be None, or a value of time.time(), not ") +
+                 nb::repr(seconds).c_str());
+  }
+  return std::chrono::system_clock::time_point(FromSeconds(value));
+}
+
 Duration ToPinTime(nb::handle seconds) {
   const double value = PyBool_Check(seconds.ptr()) ? -1 : PyFloat_AsDouble(seconds.ptr());
   if (!(value >= 0 && value <= Seconds(kMaxPin))) {

@@ -18,6 +18,7 @@ std::optional<uint64_t> ToQuota(nb::handle size);
 uint64_t ToSize(nb::handle size);
 Duration ToTimeout(nb::handle seconds);
 std::optional<Duration> ToTtl(nb::handle seconds);
+std::optional<std::chrono::system_clock::time_point> ToDate(nb::handle seconds);
 Duration ToPinTime(nb::handle seconds);
 std::vector<std::string> ToKeys(nb::handle keys, Pace& pace);
 std::optional<Version> ToVersion(nb::handle version);

@@ -101,13 +101,14 @@ class Caller {
   explicit Caller(const Scope& scope) : connection_(scope.connection()), calls_(scope.calls()) {}
 
   std::unique_ptr<Call> Put(nb::handle key, nb::handle data, nb::handle replicas, nb::handle attributes,
-                            nb::handle ttl, bool progress, nb::handle timeout, bool large) {
+                            nb::handle ttl, nb::handle as_of, bool progress, nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       const std::string name = ToKey(key);
       call.loans().AcceptDevices();
       std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
       PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
       options.ttl = ToTtl(ttl);
+      options.as_of = ToDate(as_of);
       const std::optional<Fence> fence = call.loans().TakeFence(pace);
       options.timeout = pace.time_left();
       Launch(call, pace,
@@ -123,11 +124,11 @@ class Caller {
     });
   }
 
-  std::unique_ptr<Call> PutMany(nb::handle items, nb::handle replicas, nb::handle ttl, nb::handle timeout,
-                                bool large) {
+  std::unique_ptr<Call> PutMany(nb::handle items, nb::handle replicas, nb::handle ttl, nb::handle as_of,
+                                nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       client::Batch batch = ToPuts(items, call, pace);
-      const PutManyOptions options{pace.time_left(), ToReplicas(replicas), ToTtl(ttl)};
+      const PutManyOptions options{pace.time_left(), ToReplicas(replicas), ToTtl(ttl), ToDate(as_of)};
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         client.PutManyAsync(std::move(batch.objects), options, DeliverTo<std::vector<Result<bool>>>(mailbox));
       });
@@ -321,8 +322,8 @@ void DefineCaller(nb::module_& module) {
           "__exit__", [](Scope& self, nb::handle, nb::handle, nb::handle) { self.End(); }, any, any, any);
 
   nb::class_<Caller>(module, "Caller")
-      .def("put", &Caller::Put, any, any, any, any, any, flag, any, flag)
-      .def("put_many", &Caller::PutMany, any, any, any, any, flag)
+      .def("put", &Caller::Put, any, any, any, any, any, any, flag, any, flag)
+      .def("put_many", &Caller::PutMany, any, any, any, any, any, flag)
       .def("read", &Caller::Read, any, flag, flag, flag, any, flag)
       .def("stat", &Caller::Stat, any, flag, flag, flag, any, flag)
       .def("view", &Caller::OpenView, any, any, any, flag, flag, any, flag)

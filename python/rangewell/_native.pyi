@@ -131,12 +131,19 @@ class Caller:
         replicas: int | None,
         attributes: bytes,
         ttl: float | None,
+        as_of: float | None,
         progress: bool,
         timeout: float,
         large: bool,
     ) -> Call[bool] | None: ...
     def put_many(
-        self, items: Iterable[ObjectPut], replicas: int | None, ttl: float | None, timeout: float, large: bool
+        self,
+        items: Iterable[ObjectPut],
+        replicas: int | None,
+        ttl: float | None,
+        as_of: float | None,
+        timeout: float,
+        large: bool,
     ) -> Call[list[bool | Exception]] | None: ...
     def read(
         self,

@@ -116,7 +116,7 @@ class Shard {
   Retirements retirements_{catalog_, absent_holders_};
   Clears clears_{catalog_, retirements_};
   Reconciler reconciler_{catalog_, retirements_};
-  Puts puts_{catalog_, retirements_, reconciler_};
+  Puts puts_{catalog_, retirements_, clears_, reconciler_};
   Relays relays_{catalog_};
   ObjectCalls object_calls_{catalog_};
   PinMender pins_{catalog_, object_calls_};

@@ -49,7 +49,9 @@ constexpr FieldLimit kSpread[] = {Key(Spread::kKeyFieldNumber), Nested(Spread::k
 constexpr FieldLimit kPlace[] = {Key(Place::kKeyFieldNumber), Nested(Place::kInDoubtFieldNumber),
                                  Repeated(kMaxReplicas, Address(Place::kKeepFieldNumber)),
                                  Repeated(kMaxNodesAvoided, Address(Place::kAvoidFieldNumber))};
-constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::kVersionFieldNumber),
+constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber),
+                                  Nested(Commit::kVersionFieldNumber),
+                                  Nested(Commit::kAsOfFieldNumber),
                                   ManifestBytes(Commit::kManifestFieldNumber),
                                   Repeated(kMaxReplicas, Address(Commit::kHoldersFieldNumber)),
                                   Bytes(Commit::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas)};

@@ -30,6 +30,7 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
   const Stamp before = std::min(now, wire::StampOf(call.before()));
   // A mirror has no stamps, so its entries can be compared only with one of this epoch.
   if (call.term() != tenure.term() || before.epoch != now.epoch) {
+    recent_.Add(call.prefix(), now);
     wire::Message stamped = wire::ResponseMessage(wire::EXISTS);
     stamped.mutable_response()->set_term(tenure.term());
     wire::SetStamp(stamped.mutable_response()->mutable_found_at(), now);
@@ -88,6 +89,11 @@ void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
     Answer(job, wire::ResponseMessage(wire::QUEUED,
                                       job.removed > 0 ? "" : "it waits for a node or for the ledger"));
   });
+}
+
+bool Clears::MayHaveEnded(std::string_view key, Stamp as_of) const {
+  const Stamp began = StampAt(catalog_.tenure().epoch(), catalog_.taken_over());
+  return as_of.epoch != began.epoch || as_of < began || recent_.MayCover(key, as_of);
 }
 
 void Clears::StepSoon(Job& job, Duration delay) {

@@ -12,6 +12,7 @@
 
 #include <map>
 
+#include "meta/index/recent_clears.h"
 #include "meta/index/retirements.h"
 
 namespace rangewell::meta {
@@ -24,6 +25,9 @@ class Clears {
   // Is called only while the owner is confirmed. A clear goes on without its caller, but not into a new
   // epoch.
   void Clear(const wire::ClearShard& call, const Respond& respond);
+
+  // Whether data of that time may be what a clear of the key was to end. An earlier owner's are not known.
+  bool MayHaveEnded(std::string_view key, Stamp as_of) const;
 
  private:
   struct Job {
@@ -53,6 +57,7 @@ class Clears {
   Retirements& retirements_;
   Services& services_;
   std::map<std::string, Job> jobs_;  // By prefix.
+  RecentClears recent_;
   Lifetime lifetime_;
 };
 

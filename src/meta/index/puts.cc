@@ -91,6 +91,8 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   }
   wire::Message targets = Choose(place, replicas, writer_host);
   if (targets.response().answer() == wire::OK) services_.begun_puts.Add(place.key(), services_.loop.Now());
+  if (place.wants_stamp())
+    wire::SetStamp(targets.mutable_response()->mutable_found_at(), catalog_.tenure().NextStamp());
   targets.mutable_response()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
   return targets;
 }
@@ -187,6 +189,11 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   services_.begun_puts.Remove(commit.key());
   if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
+  if (commit.has_as_of() && clears_.MayHaveEnded(commit.key(), wire::StampOf(commit.as_of()))) {
+    return respond(wire::ResponseMessage(
+        wire::INVALID,
+        "its data is older than a clear of its key, or than its shard's record of clears: make it anew"));
+  }
 
   NodeIds holders;
   absl::InlinedVector<std::string_view, 4> domains;

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "meta/index/catalog.h"
+#include "meta/index/clears.h"
 #include "meta/index/retirements.h"
 #include "meta/repair/reconciler.h"
 
@@ -17,9 +18,10 @@ namespace rangewell::meta {
 // Is called only while the owner is confirmed.
 class Puts {
  public:
-  Puts(Catalog& catalog, Retirements& retirements, Reconciler& reconciler)
+  Puts(Catalog& catalog, Retirements& retirements, const Clears& clears, Reconciler& reconciler)
       : catalog_(catalog),
         retirements_(retirements),
+        clears_(clears),
         reconciler_(reconciler),
         services_(catalog.services()) {}
 
@@ -108,6 +110,7 @@ class Puts {
 
   Catalog& catalog_;
   Retirements& retirements_;
+  const Clears& clears_;
   Reconciler& reconciler_;
   Services& services_;
   std::deque<Version> aborted_;          // The latest.

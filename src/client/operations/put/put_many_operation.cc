@@ -66,7 +66,8 @@ void PutManyOperation::StartPut(size_t index) {
   PutOptions options{.timeout = options_.timeout,
                      .replicas = options_.replicas,
                      .attributes = object.attributes,
-                     .ttl = options_.ttl};
+                     .ttl = options_.ttl,
+                     .as_of = options_.as_of};
   context_.IoThreadForPut(IsSmallObject(size, object.attributes))
       .Launch(std::make_unique<PutOperation>(context_, object.key, object.data, size, std::move(options), put,
                                              /*data_access=*/call_, std::nullopt),

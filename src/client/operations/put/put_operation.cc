@@ -11,6 +11,13 @@ constexpr size_t kMaxSlowAvoided = 16;
 // Sending this much takes a thread many times as long as waking another does.
 constexpr uint64_t kWorthAnotherThread = 2 * kMiB;
 
+// The earliest that the owner's clock can have shown at `then`, given that it showed `stamp` before `now`. It
+// may run a tenth faster than ours.
+Stamp Backdated(Stamp stamp, std::chrono::system_clock::time_point then, Duration now) {
+  const Duration age = now - std::clamp<Duration>(then.time_since_epoch(), 0s, now);
+  return {stamp.epoch, stamp.time - (age + age / 10).count()};
+}
+
 }  // namespace
 
 PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
@@ -41,6 +48,7 @@ void PutOperation::Place() {
   wire::Place& place = *call.mutable_place();
   place.set_key(key_);
   place.set_size(source_->size());
+  place.set_wants_stamp(options_.as_of.has_value());
   if (doubt_) wire::SetVersion(place.mutable_in_doubt(), doubt_->version());
   place.set_replicas(replicas_.empty() ? options_.replicas : static_cast<uint32_t>(replica_count_));
   for (const std::string& node : retries_.failed_nodes()) place.add_avoid(node);
@@ -60,6 +68,8 @@ void PutOperation::Place() {
              NoteOwnersAnswer(response, heard);
              if (response.answer() == wire::OK) {
                replica_count_ = kept + response.nodes_size();
+               if (options_.as_of && response.has_found_at())
+                 as_of_ = Backdated(wire::StampOf(response.found_at()), *options_.as_of, loop().UnixTime());
                return Replace(replaced, response);
              }
              if (!avoided_slow || response.answer() == wire::EXISTS) return Placed(response);
@@ -208,6 +218,7 @@ void PutOperation::Commit() {
   commit.set_exact_replicas(options_.replicas != 0);
   commit.set_completes(doubt_.has_value());
   if (options_.ttl) commit.set_ttl_ms(std::chrono::ceil<std::chrono::milliseconds>(*options_.ttl).count());
+  if (as_of_) wire::SetStamp(commit.mutable_as_of(), *as_of_);
   for (const Replica& replica : replicas_) {
     commit.add_holders(replica.upload->node());
     commit.add_incarnations(replica.incarnation);

@@ -4,6 +4,7 @@
 #include <list>
 #include <optional>
 
+#include "base/stamp.h"
 #include "client/operations/change_operation.h"
 #include "client/operations/put/put_doubt.h"
 #include "client/operations/put/put_retries.h"
@@ -55,6 +56,7 @@ class PutOperation final : public ChangeOperation {
   std::optional<Admission::Ticket> ticket_;
   PutOptions options_;
 
+  std::optional<Stamp> as_of_;  // That of the options, on the clock of the owner that last chose nodes.
   Version version_;
   size_t replica_count_ = 0;             // Known once the owner has chosen nodes.
   std::vector<uint64_t> uploads_begun_;  // Of this version: the hashes of their nodes' addresses.
