@@ -9,6 +9,7 @@ namespace rangewell::device {
 namespace {
 
 constexpr Duration kRetryAfterRefusal = 60s;
+constexpr Duration kRetryAfterStall = 5s;   // By then the pool names a silent node as a source no more.
 constexpr Duration kSweepInterval = 500ms;  // A dead node's memory stays allocated until we let go of it.
 
 // On standard error, since the default logger would write into the application's output.
@@ -21,6 +22,8 @@ void LogRefusal(const Status& status, uint64_t count) {
 }
 
 }  // namespace
+
+void NodeMemory::NodeStalled() { stalled_until_ = loop_.Now() + kRetryAfterStall; }
 
 bool NodeMemory::HasRoomFor(const View& view) const {
   uint64_t total = 0;
@@ -52,7 +55,7 @@ void NodeMemory::Register(const MappingPtr& mapping) {
 
 void NodeMemory::Registered(const MappingPtr& mapping, const Status& status) {
   if (!status.ok()) {
-    if (worth_trying()) LogRefusal(status, refusals_ + 1);
+    if (loop_.Now() >= retry_at_) LogRefusal(status, refusals_ + 1);
     ++refusals_;
     registrations_.erase(mapping);
     retry_at_ = loop_.Now() + kRetryAfterRefusal;

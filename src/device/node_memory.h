@@ -3,6 +3,7 @@
 // another thread, and reads use the ring meanwhile. Apart from that, everything here runs on one loop.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <memory>
@@ -19,8 +20,10 @@ class NodeMemory {
   NodeMemory(Device& device, io::Loop& loop, io::Loop& slow_loop, uint64_t most_bytes)
       : device_(device), loop_(loop), slow_loop_(slow_loop), most_bytes_(most_bytes) {}
 
-  // False for a while after the device has refused a mapping, when opening a view would be wasted work.
-  bool worth_trying() const { return loop_.Now() >= retry_at_; }
+  // False for a while after the device has refused a mapping, when opening a view would be wasted work, and
+  // after the node has left a view unanswered, when each further one would wait as long.
+  bool worth_trying() const { return loop_.Now() >= std::max(retry_at_, stalled_until_); }
+  void NodeStalled();
 
   // How often the device has refused a mapping. Any thread may ask.
   uint64_t refusals() const { return refusals_; }
@@ -46,6 +49,7 @@ class NodeMemory {
   // Null while it is being registered. A mapping is unregistered when the last copy of its value has gone.
   std::map<MappingPtr, std::shared_ptr<const Mapping>> registrations_;
   Time retry_at_ = kLongAgo;
+  Time stalled_until_ = kLongAgo;
   std::atomic<uint64_t> refusals_ = 0;
   std::unique_ptr<io::Timer> sweep_timer_;
 };

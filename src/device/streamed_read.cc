@@ -174,6 +174,7 @@ void StreamedRead::OpenView(Client& client, Chunk& chunk) {
     if (chunk.view) return Verified(chunk);
     // If the memory is only not registered yet, later chunks go on asking, so that all of it soon is.
     if (!usable) object.try_views = false;
+    if (view.status().code() == Code::kTimeout && time_left() > 0s) node_memory_.NodeStalled();
     ReadIntoSlot(chunk);
   });
   client.OpenViewAsync(object.key, chunk.ranges, options,

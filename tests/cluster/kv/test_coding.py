@@ -10,7 +10,7 @@ import pytest
 
 import rangewell
 from cluster.faults.test_damage import flip_a_bit
-from local_pool import BUILD, PATIENCE, contents, run_python
+from local_pool import BUILD, PATIENCE, contents, eventually, run_python
 from rangewell import kv
 
 LAYERS, BLOCKS, BLOCK, PAGE_BYTES = 6, 50, 4, 16384
@@ -179,6 +179,26 @@ def test_a_load_goes_on_without_one_holder_and_comes_up_short_without_both(start
         cluster.kill("node:1") if fault == signal.SIGKILL else cluster.pause("node:0", "node:1")
         assert cache.load(match, kv.Tensors(list(into)), timeout=0.5) == 0
         assert not into.any()
+
+
+def test_a_load_asks_for_no_more_views_once_a_node_has_left_one_unanswered(start_pool, monkeypatch):
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
+    cluster, objects = start_pool(nodes=2, memory="256MiB"), 200
+    with cluster.connect() as pool:
+        prompt = kv.Prompt.from_hashes(range(4 * objects), BLOCK)
+        state, cache = bf16_state(shape=(LAYERS, 4 * objects, PAGE_BYTES)), cache_on(pool, blocks=4)
+        match = save(cache, state, prompt)
+
+        def views_in_a_load() -> int:
+            before = pool.counters()["views"]
+            assert np.array_equal(load(cache, match), state)
+            return pool.counters()["views"] - before
+
+        eventually(views_in_a_load)
+        cluster.pause("node:0")
+        # Half of the views go to the sound node, and each of the others would wait. The first load asks for
+        # about 80 before one has timed out.
+        assert min(views_in_a_load() for _ in range(2)) < objects / 4
 
 
 FORKED = """
