@@ -91,6 +91,13 @@ def test_neither_stores_a_request_that_asks_not_to_be(site: Site) -> None:
     assert new_chunks() == 1
 
 
+def test_a_ttl_that_lmcache_would_ignore_is_refused(site: Site) -> None:
+    wishes = {"rangewell": {"ttl": 60}}
+    assert (
+        site.first.status_of("/v1/completions", prompt=[1, 2], stream=True, kv_transfer_params=wishes) == 400
+    )
+
+
 def test_a_request_that_skips_the_cache_runs_while_its_match_is_under_way(site: Site) -> None:
     site.cluster.pause("meta:0")
     try:

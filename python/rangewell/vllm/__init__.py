@@ -18,7 +18,7 @@ def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from rangewell.vllm import configuring
+    from rangewell.vllm import configuring, front_end
 
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
     with _LACKING:
@@ -27,6 +27,7 @@ def register() -> None:
         if _is_allowed("vllm", TESTED):
             _mark_lmcaches_keys(KVConnectorFactory)
             _name_weights_as_they_load()
+            front_end.install()
 
 
 def _is_allowed(package: str, tested: tuple[str, ...]) -> bool:

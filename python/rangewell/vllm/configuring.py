@@ -1,4 +1,4 @@
-"""Corrects two things that vLLM does as it makes its configuration, and has it check a request's wishes.
+"""Corrects two things that vLLM does as it makes its configuration.
 
 That happens in a process that never makes a connector, so this is installed by the package's entry point.
 """
@@ -7,8 +7,6 @@ import copy
 import functools
 from collections.abc import Callable
 from typing import Any
-
-from rangewell.vllm.wishes import Wishes
 
 installed = False
 
@@ -25,24 +23,6 @@ def install() -> None:
         for name, wrapper in steps.items():
             setattr(VllmConfig, name, functools.partialmethod(wrapper, getattr(VllmConfig, name)))
         installed = True
-        _check_wishes_on_arrival()
-
-
-def _check_wishes_on_arrival() -> None:
-    """Only the front end can answer a mistake with an error."""
-    from vllm.exceptions import VLLMValidationError
-    from vllm.v1.engine.input_processor import InputProcessor
-
-    validate = InputProcessor._validate_params
-
-    def check_and_validate(processor: Any, params: Any, *arguments: Any, **options: Any) -> Any:
-        try:
-            Wishes.parse((getattr(params, "extra_args", None) or {}).get("kv_transfer_params"))
-        except ValueError as mistake:
-            raise VLLMValidationError(str(mistake), parameter="kv_transfer_params") from None
-        return validate(processor, params, *arguments, **options)
-
-    InputProcessor._validate_params = check_and_validate
 
 
 def _resolve_embeddings_without_us(config: Any, resolve: Callable[[Any], None]) -> None:

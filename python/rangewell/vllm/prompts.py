@@ -10,18 +10,19 @@ from vllm.v1.request import Request
 from rangewell import kv
 from rangewell.kv.naming import prompt_of
 from rangewell.vllm.adapters import Adapter, Adapters
+from rangewell.vllm.wishes import limit_in
 
 _log = init_logger("vllm.rangewell")
 
 
 def offload_limit(request: Request) -> int:
-    """The most tokens that it wants stored. As in vLLM's own connectors, any other kind of value is none."""
-    limit = (request.kv_transfer_params or {}).get("max_offload_tokens")
-    if type(limit) is int and limit >= 0:
-        return limit
-    if limit is not None:
-        _log.warning("Rangewell ignores max_offload_tokens=%r, which must be a whole number from 0 up", limit)
-    return sys.maxsize
+    """The most tokens that it wants stored."""
+    try:
+        limit = limit_in(request.kv_transfer_params)
+    except ValueError as mistake:  # A front end without our plug-in let it through.
+        _log.warning("Rangewell saves nothing of %s: %s", request.request_id, mistake)
+        return 0
+    return sys.maxsize if limit is None else limit
 
 
 @dataclasses.dataclass

@@ -30,3 +30,16 @@ class Wishes:
                     f'"{name}" of {where} must be {least} to {_LONGEST[name]} seconds, not {value!r:.200}'
                 )
         return cls(given.get("retain") or 0, given.get("ttl"))
+
+
+def limit_in(transfer_params: Any) -> int | None:
+    """The most tokens that may be stored. As in vLLM's own connectors, a negative number is no limit.
+
+    Raises ValueError for a mistake.
+    """
+    limit = transfer_params.get("max_offload_tokens") if isinstance(transfer_params, dict) else None
+    if limit is not None and type(limit) is not int:
+        raise ValueError(
+            f'"max_offload_tokens" in kv_transfer_params must be a whole number, not {limit!r:.200}'
+        )
+    return None if limit is None or limit < 0 else limit

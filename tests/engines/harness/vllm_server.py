@@ -108,6 +108,9 @@ class VllmServer(Server):
         body = {"max_tokens": 16, "temperature": 0, "return_token_ids": True, "request_id": name, **fields}
         return Completion(self, name, self._threads.submit(self.post, path, **body))
 
+    def status_of(self, path: str, **body: object) -> int:
+        return self._http.post(path, json=body).status_code
+
     @contextlib.contextmanager
     def decoding(self, prompt: list[int], **fields: object) -> Iterator[None]:
         """Gives way at the first token of a long answer, whose client then leaves."""
