@@ -20,10 +20,14 @@ ENGINES = pytest.mark.timeout(900)
 
 def check(engine: str, model: Path, pool: str, folder: Path, *plugins: str) -> tuple[int, str]:
     if engine == "sglang":
-        options = [*sglang_server.OPTIONS, f"--nccl-port={free_address().split(':')[1]}"]
+        options = [
+            *sglang_server.OPTIONS,
+            "--max-running-requests=1",
+            f"--nccl-port={free_address().split(':')[1]}",
+        ]
         variables = sglang_server.environment_for(folder, *plugins)
     else:
-        options = vllm_server.OPTIONS
+        options = [*vllm_server.OPTIONS, "--max-num-seqs=2"]  # Too few to preempt any.
         variables = vllm_server.VARIABLES | vllm_server.environment_for(engine, folder, *plugins)
     module = "rangewell.sglang.check" if engine == "sglang" else "rangewell.vllm.check"
     command = [sys.executable, "-m", module, model, "--pool", pool, *options]
@@ -38,6 +42,8 @@ def test_the_check_passes_on_a_release_that_works(
 ) -> None:
     code, output = check(engine, llama, cluster.address, tmp_path)
     assert (code, "PASSED" in output, "preemptions is right" in output) == (0, True, True), output
+    with cluster.connect() as pool:
+        assert list(pool.keys("salt-")) == []
 
 
 @ENGINES

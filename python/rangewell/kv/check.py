@@ -13,18 +13,20 @@ import secrets
 import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import rangewell
 from rangewell._pool import default_address
+from rangewell.kv.prompt import key_prefix
 from rangewell.kv.releases import OPT_IN, release_of
 from rangewell.kv.settings import Settings
 
 LOGPROBS = 5  # An engine gives this many for each token.
+CROWD = 8  # It must be able to run so many requests at once, or none is preempted.
 
 _SAME = 1e-3  # Two log-probabilities from the same state differ by less.
 _ANSWER_TOKENS = 4
-_CROWD = 8
+_ERASE_TIMEOUT = 120.0
 _VOCABULARY = range(100, 1000)  # Any model has these, and few are special.
 _EXIT_CODES = """
 It starts an engine, and so needs the memory that one does. It exits with 0 if the check passed, 1 if it
@@ -40,6 +42,14 @@ class Answer:
     tokens: list[int]
     logprobs: Sequence[Mapping[int, float]]
     cached_tokens: int
+
+
+class _Salts(NamedTuple):
+    """No other request can hit what a broken connector saves under them."""
+
+    tested: str
+    whole: str  # For prompts that are computed at once,
+    in_two: str  # and on top of their beginnings.
 
 
 class Engine(Protocol):
@@ -72,9 +82,12 @@ def main(name: str, description: str, version: str, start: Start) -> int:
     parser.add_argument("--namespace", help="by default the connector's setting")
     ours, theirs = parser.parse_known_args()
     os.environ[OPT_IN] = "1"
+    salts = _Salts(*(f"rangewell-check-{secrets.token_hex(16)}" for _ in _Salts._fields))
     try:
-        with contextlib.contextmanager(start)([ours.model, *theirs], partial(_settings, ours)) as engine:
-            for step in _steps(engine):
+        with contextlib.ExitStack() as stack:
+            complete = partial(_settings, ours, stack, salts)
+            engine = stack.enter_context(contextlib.contextmanager(start)([ours.model, *theirs], complete))
+            for step in _steps(engine, salts):
                 print(f"Rangewell's check: {step}", flush=True)
     except rangewell.Error as error:
         print(f"NOT CHECKED: the pool can't be used: {error}")
@@ -89,14 +102,30 @@ def main(name: str, description: str, version: str, start: Start) -> int:
     return 0
 
 
-def _settings(flags: argparse.Namespace, given: Mapping[str, Any]) -> dict[str, Any]:
-    """The user's own, with time enough that a slow pool does not pass for a broken connector."""
+def _settings(
+    flags: argparse.Namespace, stack: contextlib.ExitStack, salts: _Salts, given: Mapping[str, Any]
+) -> dict[str, Any]:
+    """The user's own, with time enough that a slow pool does not pass for a broken connector.
+
+    Once that pool is known, `stack` is given the erasing of the salts there.
+    """
     pool = flags.pool or given.get("pool") or default_address()
     namespace = flags.namespace or given.get("namespace", Settings.namespace)
     with rangewell.connect(pool, namespace) as connection:
         connection.put(f"kv/check/{secrets.token_hex(8)}", b"It may write here.", ttl=1)
+    stack.callback(_erase, pool, namespace, salts)
     timeouts = {"match_timeout": 10, "load_timeout": 30, "save_timeout": 60}
     return {**given, "pool": pool, "namespace": namespace, **timeouts}
+
+
+def _erase(pool: str, namespace: str, salts: _Salts) -> None:
+    prefixes = [key_prefix(salt) for salt in salts]
+    try:
+        with rangewell.connect(pool, namespace) as connection:
+            for prefix in prefixes:
+                connection.clear(prefix=prefix, timeout=_ERASE_TIMEOUT)
+    except rangewell.Error as error:  # That changes no verdict.
+        print(f"Rangewell's check could not remove its objects ({error}). Clear {', '.join(prefixes)}")
 
 
 def longest_prompt(block_tokens: int) -> int:
@@ -108,10 +137,9 @@ def _prompt_tokens(block: int) -> int:
     return block * max(3, 384 // block)
 
 
-def _steps(engine: Engine) -> Iterator[str]:
+def _steps(engine: Engine, salts: _Salts) -> Iterator[str]:
     block, whole = engine.block_tokens, _prompt_tokens(engine.block_tokens)
-    salt = _new_salt()  # No other request can hit what a broken connector saves under it.
-    prompt = _random(whole + 5)
+    salt, prompt = salts.tested, _random(whole + 5)
     _, own = (_ask(engine, prompt, salt) for _ in range(2))
     if not own.cached_tokens:
         raise Failed("the engine's own prefix cache gave no hit to compare with")
@@ -125,25 +153,25 @@ def _steps(engine: Engine) -> Iterator[str]:
     _compare(hit, own, _SAME, "a hit on top of the engine's own cache")
     yield "so does a hit of two saves, and one on top of the engine's own cache"
 
-    yield _preemptions(engine)
+    yield _preemptions(engine, salts)
 
 
-def _preemptions(engine: Engine) -> str:
+def _preemptions(engine: Engine, salts: _Salts) -> str:
     """A request that is preempted computes its state twice, so these can't be compared as closely."""
-    block, salt = engine.block_tokens, _new_salt()
-    prompts = [_random(_prompt_tokens(block) - 3) for _ in range(_CROWD)]  # They need a page more at once.
+    block, salt = engine.block_tokens, salts.tested
+    prompts = [_random(_prompt_tokens(block) - 3) for _ in range(CROWD)]  # They need a page more at once.
     answers, preemptions = engine.preempting(prompts, salt, min(block, 32))
     if not preemptions:
         raise Failed("it could not make the engine preempt a request")
     turns = [prompt + answer.tokens + _random(3) for prompt, answer in zip(prompts, answers, strict=True)]
     engine.forget()
     hits = [_ask(engine, turn, salt) for turn in turns]
-    computed = [_ask(engine, turn, _new_salt()) for turn in turns]
+    computed = [_ask(engine, turn, salts.whole) for turn in turns]
     # Rounding alone parts a prompt that is computed at once from one whose beginning came from another run.
     rounding = 0.0
     for prompt, turn, expected in zip(prompts, turns, computed, strict=True):
-        _ask(engine, prompt, apart := _new_salt())
-        rounding = max(rounding, _distance(_ask(engine, turn, apart), expected, 1))
+        _ask(engine, prompt, salts.in_two)
+        rounding = max(rounding, _distance(_ask(engine, turn, salts.in_two), expected, 1))
     if not any(hit.cached_tokens for hit in hits):
         raise Failed("nothing was saved of the requests that ran beside preemptions")
     for hit, expected in zip(hits, computed, strict=True):
@@ -155,7 +183,7 @@ def _from_pool(engine: Engine, prompt: list[int], salt: str, tokens: int, held: 
     """`held` is a prompt that the engine's own cache is to have by then."""
     engine.forget()
     # A load that missed some bytes could otherwise find the right ones still lying in its pages.
-    engine.answer([_random(len(prompt)) for _ in range(_CROWD)], _new_salt(), 1)
+    engine.answer([_random(len(prompt)) for _ in range(CROWD)], salt, 1)
     engine.forget()
     if held:
         _ask(engine, list(held), salt)
@@ -186,7 +214,3 @@ def _ask(engine: Engine, prompt: list[int], salt: str) -> Answer:
 
 def _random(tokens: int) -> list[int]:
     return random.choices(_VOCABULARY, k=tokens)
-
-
-def _new_salt() -> str:
-    return f"rangewell-check-{secrets.token_hex(16)}"

@@ -3,6 +3,7 @@
 import collections
 import functools
 import logging
+from collections.abc import Iterator
 from typing import Any
 
 import rangewell
@@ -66,7 +67,8 @@ class Calls:
         hits = self._hits(body)
         for naming, hit in hits:
             self._cache(naming.groups).pin(hit, body.seconds)
-        return {"tokens": max(hit.tokens for _, hit in hits), "seconds": body.seconds}
+        seconds = min([body.seconds, *self._ttls([piece.key for _, hit in hits for piece in hit.pieces])])
+        return {"tokens": max(hit.tokens for _, hit in hits), "seconds": seconds}
 
     def prefetch(self, body: Body) -> Answer:
         hits = self._hits(body)
@@ -92,6 +94,16 @@ class Calls:
                 raise rangewell.Unavailable("the pool could not say how much of the prompt it holds")
             hits.append((naming, hit))
         return hits
+
+    def _ttls(self, keys: list[str]) -> Iterator[float]:
+        """What is left to those that expire. No pin outlasts that."""
+        for place in self.pool.explain_many(keys, timeout=self._timeout):
+            if isinstance(place, Exception):
+                raise place
+            if not place.present:
+                yield 0
+            elif place.ttl is not None:
+                yield place.ttl
 
     def _variants(self, model: str) -> list[Naming]:
         for age in (_MODELS_AGE, _MODELS_AGE_IF_UNKNOWN):

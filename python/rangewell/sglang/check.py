@@ -62,6 +62,7 @@ def _start(arguments: list[str], complete: Callable[[Mapping[str, Any]], dict[st
     parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
     parser.add_argument("--hicache-storage-backend-extra-config", type=json.loads, default={}, dest="given")
     parser.add_argument("--page-size", type=int, default=64)
+    parser.add_argument("--max-running-requests", type=int)
     known, rest = parser.parse_known_args(arguments)
     ours = [
         *(
@@ -72,6 +73,8 @@ def _start(arguments: list[str], complete: Callable[[Mapping[str, Any]], dict[st
         *("--hicache-storage-prefetch-policy=wait_complete", "--hicache-write-policy=write_through"),
         *("--hicache-storage-backend-extra-config", json.dumps(complete(known.given) | _BACKEND)),
     ]
+    if known.max_running_requests:
+        ours.append(f"--max-running-requests={max(known.max_running_requests, check.CROWD)}")
     load_plugins()
     engine = sglang.Engine(server_args=prepare_server_args(["--model-path", *rest, *ours]))
     try:

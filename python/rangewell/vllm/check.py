@@ -98,6 +98,7 @@ def _start(arguments: list[str], complete: Callable[[Mapping[str, Any]], dict[st
     # No router may take it for an engine that serves.
     apart = {"served_model_name": "rangewell-check", "kv_events_config": None}
     options = dataclasses.replace(options, kv_transfer_config=transfer, enable_prefix_caching=True, **apart)
+    options.max_num_seqs = options.max_num_seqs and max(options.max_num_seqs, check.CROWD)
     engine = LLMEngine.from_engine_args(options)
     try:
         yield Engine(engine)

@@ -253,6 +253,14 @@ def test_a_pinned_prompt_outlasts_a_flood_that_evicts_another(start_pool) -> Non
         eventually(lambda: match(pool, TOKENS, "not", HYBRID).reason == "evicted")
 
 
+def test_a_pin_says_when_the_state_expires_first(pool: rangewell.Pool) -> None:
+    save(pool, TOKENS[:70], ttl=1800)  # Another request's, which this prompt shares.
+    save(pool, TOKENS)
+    calls = Calls(pool, PATIENCE)
+    assert 0 < calls.pin(bodies.Body("chat", TOKENS, seconds=3600))["seconds"] < 1801
+    assert calls.pin(bodies.Body("chat", TOKENS, seconds=60)) == {"tokens": 160, "seconds": 60}
+
+
 def test_a_prefetch_brings_a_prompt_from_disk(start_pool) -> None:
     cluster = start_pool(nodes=1, replicas=1, memory="16MiB", disk_size="256MiB")
     with cluster.connect() as pool:
