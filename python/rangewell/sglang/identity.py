@@ -23,7 +23,8 @@ _LEFT_OUT = {
     "device.": "base_gpu_id gpu_id_step random_seed *watchdog_timeout sleep_on_idle use_ray numa_node gc_*",
     "exec.": "graph offload *.watermark_* *.enable_watermark *.sampling_backend *.grammar_backend",
     "lora.": "max_*_loras device_lora_eviction_policy lora_paths",
-    "memory.": "radix_eviction_policy* hicache_*",
+    "memory.": """radix_eviction_policy* hicache_host_memory_* hicache_ratio hicache_size hicache_mamba_size
+        hicache_write_policy hicache_io_backend hicache_mem_layout hicache_storage_*""",
     "model.": """model_path revision context_length download_dir weight_loader_* weight_cache_*
         remote_instance_* *_port""",
     "parallel.": """*_port dist_timeout dist_init_addr nnodes node_rank dp_size load_balance_method
@@ -59,6 +60,10 @@ def model_of(model_id: str, ignore_settings: list[str], weights: Weights) -> str
         "forward_hooks": runtime_context.get_observability().forward_hooks,
         "model_id": model_id,
     }
+    if (
+        getattr(runtime_context.get_memory(), "hicache_mamba_dtype", None) == "auto"
+    ):  # As stored keys have it.
+        ignore_settings = [*ignore_settings, "memory.hicache_mamba_dtype"]
     return identity.name_model(everything, _LEFT_OUT, ignore_settings, weights.contents, _log)
 
 

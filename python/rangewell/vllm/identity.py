@@ -3,6 +3,7 @@
 import json
 import math
 import os
+from functools import partial
 
 import torch
 import vllm
@@ -98,16 +99,17 @@ def note_files(config: VllmConfig, weights: Weights) -> None:
 
 def model_of(config: VllmConfig, settings: Settings, weights: Weights) -> str:
     """A digest of the weights, vLLM's release, its configuration and its environment variables."""
-    if loading.experts_are_unseen(config) and not settings.model_id:
+    unseen = loading.experts_are_unseen(config)
+    if unseen and not settings.model_id:
         raise ValueError(
-            "Rangewell does not see the experts of other data-parallel ranks, because of the load format or "
-            '--enable-ep-weight-filter. Set "model_id" to a name for exactly these weights, and never use '
-            "that name for others"
+            "Rangewell does not see the experts of other data-parallel ranks, because of the load format, "
+            '--enable-ep-weight-filter or --enable-elastic-ep. Set "model_id" to a name for exactly these '
+            "weights, and never use that name for others"
         )
     everything = {
         **_settings_in(config),
         "release": vllm.__version__,
-        "weights": weights.name(settings.model_id, loading.of_all_ranks),
+        "weights": weights.name(settings.model_id, partial(loading.of_all_ranks, with_experts=not unseen)),
         "code": weights.remote_code(config.model_config.hf_config),
         "length": _effect_of_length(config.model_config),
         # Settings say only "fp8", which is e4m3fnuz on some of AMD's GPUs and e4m3fn everywhere else.

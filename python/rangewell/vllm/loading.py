@@ -6,7 +6,7 @@ from typing import Any
 
 import torch
 from vllm.config import ModelConfig, VllmConfig
-from vllm.distributed import get_pp_group, get_tp_group, model_parallel_is_initialized
+from vllm.distributed import get_dp_group, get_pp_group, get_tp_group, model_parallel_is_initialized
 from vllm.logger import init_logger
 from vllm.model_executor.model_loader.base_loader import BaseModelLoader
 from vllm.model_executor.model_loader.sharded_state_loader import ShardedStateLoader
@@ -46,20 +46,24 @@ def install() -> None:
     BaseModelLoader.create_model, ShardedStateLoader.iterate_over_files = create_and_follow, iterate_and_name
 
 
-def of_all_ranks(own: str) -> list[str]:
-    """Every worker of the engine must call this together."""
-    names = [own]
-    for group in (get_tp_group(), get_pp_group()) if model_parallel_is_initialized() else ():
+def of_all_ranks(own: str, *, with_experts: bool = False) -> list[str]:
+    """Every worker must call this together, and `with_experts` those of all data-parallel ranks too.
+
+    Those compute each other's tokens if the model is a mixture of experts. Any other has a group of one.
+    """
+    names, groups = [own], [get_tp_group, get_pp_group, *([get_dp_group] if with_experts else [])]
+    for group in (get() for get in groups) if model_parallel_is_initialized() else ():
         ranks = range(group.world_size)
         names = [name for rank in ranks for name in group.broadcast_object_list([names], rank)[0]]
     return names
 
 
 def experts_are_unseen(config: VllmConfig) -> bool:
-    """Whether the state depends on experts that only other data-parallel ranks have read.
+    """Whether the state depends on experts of other data-parallel ranks, which this one cannot name.
 
-    Those can't be asked: they are engines of their own, and one that is added later would ask alone.
+    Under elastic scaling, a rank that is added later would ask alone, and its weights reach nobody's name.
     """
     parallel = config.parallel_config
     in_part = releases.filters_experts(parallel) or config.load_config.load_format not in WHOLE_LOADERS
-    return parallel.data_parallel_size > 1 and config.model_config.is_moe and in_part
+    spread = parallel.enable_elastic_ep or (parallel.data_parallel_size > 1 and in_part)
+    return bool(config.model_config.is_moe and spread)

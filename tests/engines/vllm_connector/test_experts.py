@@ -1,5 +1,6 @@
 """A data-parallel rank's state depends on the other ranks' experts, which it may never read."""
 
+import types
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -9,7 +10,7 @@ from vllm.model_executor.model_loader import ep_weight_filter
 
 from engines.harness.support import some_weights
 from engines.vllm_connector.test_identity import config_of
-from rangewell.vllm import loading
+from rangewell.vllm import loading, releases
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.settings import Settings
 
@@ -52,4 +53,26 @@ def test_the_newer_release_filters_under_eplb_too(
     config.parallel_config.enable_eplb, config.parallel_config.enable_elastic_ep = True, elastic
     if newer:
         monkeypatch.setattr(ep_weight_filter, "compute_eplb_local_expert_ids", object(), raising=False)
-    assert loading.experts_are_unseen(config) == unseen
+    assert releases.filters_experts(config.parallel_config) == unseen
+    assert loading.experts_are_unseen(config) == (unseen or elastic)
+
+
+def test_another_ranks_checkpoint_is_part_of_the_identity(
+    model: Callable[[str], Path], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def group_with(*others: str) -> Callable[[], object]:
+        def broadcast(own: list[list[str]], rank: int) -> list[list[str]]:
+            return [[others[rank - 1]]] if rank else own
+
+        return lambda: types.SimpleNamespace(world_size=1 + len(others), broadcast_object_list=broadcast)
+
+    def identity_beside(other: str) -> str:
+        monkeypatch.setattr(loading, "get_dp_group", group_with(other))
+        return model_of(config, Settings(), some_weights())
+
+    config = config_of(model("qwen3-next"), **SPREAD)
+    alone = model_of(config, Settings(), some_weights())
+    monkeypatch.setattr(loading, "model_parallel_is_initialized", lambda: True)
+    monkeypatch.setattr(loading, "get_tp_group", group_with())
+    monkeypatch.setattr(loading, "get_pp_group", group_with())
+    assert identity_beside(some_weights().name()) == alone != identity_beside("retrained")
