@@ -81,7 +81,8 @@ def fill(adapter: dict, kib: int) -> None:
     chunks = make_memory_objects(torch.empty(KEYS * kib << 10, dtype=torch.uint8), KEYS, kib << 10, 0)
     with contextlib.closing(create_l2_adapter(config)) as store:
         for first in range(0, MEMORY // (kib << 10), KEYS):
-            store.submit_store_task(make_object_keys(KEYS, model_name="filler", key_offset=first), chunks)
+            name = "filler#rangewell-" + "0" * 32  # Rangewell takes no other keys without a mark.
+            store.submit_store_task(make_object_keys(KEYS, model_name=name, key_offset=first), chunks)
             while not store.pop_completed_store_tasks():
                 wait_eventfd(store.get_store_event_fd())
     if adapter["type"] == "resp":

@@ -21,7 +21,7 @@ from lmcache.logging import init_logger
 from opentelemetry import metrics
 
 import rangewell
-from rangewell.kv import settings
+from rangewell.kv import erasure, settings
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
 from rangewell.kv.prompt import key_prefix
@@ -40,6 +40,7 @@ _LEAST_READ_BYTES = 2 << 20
 IDENTITY_MARK = "#rangewell-"
 PRIVATE_MARK = "rangewell-private-"
 _MARKED = re.compile(rf"[^@]*{IDENTITY_MARK}[0-9a-f]{{32}}@")  # A key is model@rank@group@hash[@salt].
+_OF_BENCHMARK = "bench-model@"
 
 Completion = tuple[int, bool, str, list[bool]]
 """The batch's number, whether it succeeded, why not, and each key's outcome."""
@@ -48,10 +49,8 @@ Completion = tuple[int, bool, str, list[bool]]
 @dataclasses.dataclass(frozen=True)
 class Settings(settings.Settings):
     threads: int = 4
-    # Shares the state of engines other than vLLM, and lets LMCache's benchmark run. It is off because their
-    # keys name neither weights nor adapters, so that one LoRA request gives other engines wrong tokens. Turn
-    # it on only for engines that have none, and never change their weights.
-    # See journal/bugs/lmcache-mixed-adapters-and-weights.md.
+    # Lets `lmcache bench l2` run, whose keys come from no engine. It is off because they name no weights. No
+    # engine's keys are taken without a mark: see journal/bugs/settings-that-gave-wrong-tokens.md.
     unmarked_keys: bool = False
 
 
@@ -61,21 +60,21 @@ def _fp8_format() -> str:
     return "e4m3fnuz" if amd and "gfx94" in torch.cuda.get_device_properties(0).gcnArchName else "e4m3fn"
 
 
+def _folder_of(name: str) -> str:
+    return name.partition("/")[0]
+
+
 class RangewellConnector:
     """No method waits for the pool, and every batch completes exactly once, whatever fails."""
 
     def __init__(self, **given: Any) -> None:
         self._settings = Settings.parse(given, "adapter_params")
-        if self._settings.unmarked_keys and not self._settings.model_id:
-            raise ValueError(
-                'Unmarked keys name neither the weights nor the engine\'s settings. Set "model_id" in '
-                "adapter_params to a name for exactly those, and never use that name for others"
-            )
         # LMCache's keys have slashes, so one in the name would let two names share a key.
         name = urllib.parse.quote(self._settings.model_id, safe="")
         self._prefix = f"lmcache/{_fp8_format()}/{name}/"
         self._link = Link(self._settings, lambda pool: pool, _log)
         self._warnings = ThrottledLog(_log)
+        self._arrivals = erasure.Arrivals()  # By folder. A request shows first as a lookup of its chunks.
         self._numbers = itertools.count()
         self._completions: collections.deque[Completion] = collections.deque()
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -105,6 +104,7 @@ class RangewellConnector:
         return self._bell
 
     def submit_batch_exists(self, keys: list[str]) -> int:
+        self._arrivals.note({_folder_of(self._name_of(key)) for key in keys}, time.time())
         return self._submit("match", self._exists, keys, [], self._settings.match_timeout)
 
     def submit_batch_get(self, keys: list[str], buffers: list[memoryview]) -> int:
@@ -172,10 +172,10 @@ class RangewellConnector:
     def _is_shared(self, key: str) -> bool:
         if PRIVATE_MARK in key:
             return False
-        if not (self._settings.unmarked_keys or _MARKED.match(key)):
+        if not (_MARKED.match(key) or (self._settings.unmarked_keys and key.startswith(_OF_BENCHMARK))):
             raise ValueError(
-                f"the key {key} names no weights. Install Rangewell beside vLLM, which then names them, or "
-                'read about "unmarked_keys" in docs/engines.md'
+                f"the key {key} names no weights or adapter, so sharing it could give wrong tokens. "
+                "Install Rangewell beside vLLM, which then names them. SGLang has a back end of its own"
             )
         return True
 
@@ -200,7 +200,10 @@ class RangewellConnector:
             """A read fails whole, so each half of a failed one is tried by itself."""
             try:
                 chosen = [reads[index] for index in indexes]
-                pool.read_many(chosen, accept_expired=True, fail_fast=True, timeout=seconds_until(deadline))
+                expired = not any(erasure.is_erasable(keys[index]) for index in indexes)
+                pool.read_many(
+                    chosen, accept_expired=expired, fail_fast=True, timeout=seconds_until(deadline)
+                )
             except rangewell.Error as error:
                 self._warnings.warn("A load in Rangewell failed", error)
                 half = len(indexes) // 2
@@ -226,7 +229,11 @@ class RangewellConnector:
     def _set(
         self, pool: rangewell.Pool, keys: list[str], buffers: list[memoryview], deadline: float
     ) -> list[bool]:
-        outcomes = pool.put_many(list(zip(keys, buffers, strict=True)), seconds_until(deadline))
+        outcomes: list[bool | Exception] = []
+        chunks = zip(keys, buffers, strict=True)
+        for folder, same in itertools.groupby(chunks, lambda chunk: _folder_of(chunk[0])):
+            as_of = erasure.as_of(folder, self._arrivals.earliest([folder]))
+            outcomes += pool.put_many(list(same), seconds_until(deadline), as_of=as_of)
         self._warn_of(outcomes, "A save in Rangewell failed")
         _log.debug("Rangewell was given %s", keys)
         stored = (buffer for buffer, outcome in zip(buffers, outcomes, strict=True) if outcome is True)

@@ -25,7 +25,7 @@ from engines.harness.support import damage, random_tokens, write_adapter
 from engines.harness.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import contents, eventually
 from rangewell import kv
-from rangewell.lmcache import RangewellConnector
+from rangewell.lmcache import IDENTITY_MARK, RangewellConnector
 
 SIZE = 1_000_000  # A batch of these is loaded as several reads.
 UNMARKED = {"unmarked_keys": True, "model_id": "seeded"}  # For keys that come from no engine.
@@ -97,9 +97,14 @@ def test_a_chunk_of_another_size_or_another_model_id_is_a_miss(site, client):
         assert other.look_up(2) == []
 
 
-def test_it_refuses_to_start_without_a_name_for_the_weights():
-    with pytest.raises(ValueError, match='Set "model_id"'):
-        RangewellConnector(pool="127.0.0.1:1", unmarked_keys=True)
+def test_no_setting_lets_an_engine_share_keys_that_name_no_weights(site):
+    site.heal()
+    key = encode_storage_key(make_object_keys(1, model_name="/models/llama")[0])
+    with contextlib.closing(RangewellConnector(pool=site.cluster.address, **UNMARKED)) as adapter:
+        adapter.submit_batch_set([key], [memoryview(b"state")])
+        ((_, succeeded, why, _),) = eventually(adapter.drain_completions)
+    assert not succeeded and "could give wrong tokens" in why
+    assert list(site.pool.keys()) == []
 
 
 def test_keys_that_name_no_weights_are_neither_saved_nor_found_unless_asked_for(site, client):
@@ -112,7 +117,7 @@ def test_keys_that_name_no_weights_are_neither_saved_nor_found_unless_asked_for(
 
 
 def test_two_names_share_no_key_wherever_their_slashes_lie(site):
-    settings = {"unmarked_keys": True, **SETTINGS}
+    settings, marked = SETTINGS, f"model{IDENTITY_MARK}{'0' * 32}@"
     site.heal()
     with (
         contextlib.closing(RangewellConnector(pool=site.cluster.address, model_id="a", **settings)) as one,
@@ -120,9 +125,9 @@ def test_two_names_share_no_key_wherever_their_slashes_lie(site):
             RangewellConnector(pool=site.cluster.address, model_id="a/b", **settings)
         ) as other,
     ):
-        one.submit_batch_set(["b/model"], [memoryview(b"state")])
+        one.submit_batch_set([f"b/{marked}"], [memoryview(b"state")])
         assert eventually(one.drain_completions) == [(0, True, "", [True])]
-        other.submit_batch_exists(["model"])
+        other.submit_batch_exists([marked])
         assert eventually(other.drain_completions) == [(0, True, "", [False])]
 
 
@@ -134,8 +139,18 @@ def test_a_salts_chunks_can_be_erased(site):
     adapter.submit_batch_set(keys, [memoryview(bytes(8))] * 3)
     assert eventually(adapter.drain_completions)[0][1]
     assert site.pool.clear(prefix=kv.key_prefix("alice")) == 1
+    adapter.submit_batch_set(keys, [memoryview(bytes(8))] * 3)  # As a store that was late.
+    assert eventually(adapter.drain_completions)[0][3] == [True, False, True]
     adapter.submit_batch_exists(keys)
     assert eventually(adapter.drain_completions)[0][3] == [True, False, True]
+
+    def a_new_request_is_stored() -> bool:
+        adapter.submit_batch_exists(keys)
+        eventually(adapter.drain_completions)
+        adapter.submit_batch_set(keys, [memoryview(bytes(8))] * 3)
+        return bool(eventually(adapter.drain_completions)[0][1])
+
+    eventually(a_new_request_is_stored)
     adapter.close()
 
 

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 import rangewell
-from rangewell.kv import coding, reasons
+from rangewell.kv import coding, erasure, padding, reasons
 from rangewell.kv.layout import Layout
 from rangewell.kv.paged import PagedState
 from rangewell.kv.policy import LoadPolicy
@@ -41,8 +41,16 @@ class _Read(NamedTuple):
     share: float  # Of the stretches of memory that one call may have.
 
 
+class _Terms(NamedTuple):
+    """What all the puts of one save share."""
+
+    deadline: float
+    ttl: float | None
+    as_of: float | None
+
+
 class Refused(rangewell.Error, ValueError):
-    """The pool takes no such object, as when it exceeds a quota."""
+    """The pool takes no such object, as when it exceeds a quota, or its tenant has been erased."""
 
 
 class PrefixCache:
@@ -150,7 +158,14 @@ class PrefixCache:
                 into.scrub(good // size, stop // size)
         if layers is not None and good == stop:
             layers.announce(self.layout.layers)
+        if match.pieces and match.pieces[0].stop * size <= start:
+            self.touch(match)
         return good
+
+    def touch(self, match: Match) -> None:
+        """Counts its objects as used. The next match needs them all, even those that no load reads."""
+        with contextlib.suppress(rangewell.Error):
+            self._pool.touch([piece.key for piece in match.pieces[:_MAX_TOUCHED]])
 
     def save(
         self,
@@ -160,6 +175,7 @@ class PrefixCache:
         match: Match | None = None,
         timeout: float = 30.0,
         ttl: float | None = None,
+        as_of: float | None = None,
         on_copied: Callable[[], object] | None = None,
     ) -> int:
         """Stores the blocks that the pool lacks, and returns how many tokens that was.
@@ -167,21 +183,23 @@ class PrefixCache:
         Passing a recent `match` of this prompt, or of its beginning, saves looking those objects up again.
         With a `ttl`, the blocks that it stores expire after so many seconds.
 
+        `as_of` is the `time.time()` at which the request arrived. If the prompt's tenant has been erased
+        since, the save is refused. Without it, a save that is late can bring erased state back.
+
         `on_copied()` is called once, even if the save fails, as soon as `state` may be changed. On a GPU that
         is when the last object has been copied to the host, before it is sent. If another writer then turns
         out to have that object's key, the blocks that it lacks are left for a later save.
         """
         lent = Lent(state, on_copied)
         try:
-            return self._save(prompt, lent, match, timeout, ttl)
+            terms = _Terms(time.monotonic() + timeout, ttl, erasure.as_of(prompt.key_prefix, as_of))
+            return self._save(prompt, lent, match, terms)
         finally:
             lent.give_back()
 
-    def _save(
-        self, prompt: Prompt, state: Lent, match: Match | None, timeout: float, ttl: float | None
-    ) -> int:
+    def _save(self, prompt: Prompt, state: Lent, match: Match | None, terms: _Terms) -> int:
         self._check(prompt, self.layout)
-        deadline = time.monotonic() + timeout
+        deadline = terms.deadline
         if match is None:
             pieces: list[Piece] = []
             self._follow(prompt, pieces, deadline)
@@ -195,7 +213,7 @@ class PrefixCache:
         chain = [piece.key for piece in pieces]
         start = pieces[-1].stop if pieces else match.first_block if match else 0
         while start < len(prompt.ids) and not state.given_back:
-            if blocks := self._put_next(prompt, state, start, deadline, ttl):
+            if blocks := self._put_next(prompt, state, start, terms):
                 chain.append(self._key(prompt, start))
                 stored += blocks
                 start += blocks
@@ -288,7 +306,7 @@ class PrefixCache:
             for index, answer in enumerate(answers)
             if _is_failure(answer) and not isinstance(answer, rangewell.Denied)
         ]
-        if failed:
+        if failed and not erasure.is_erasable(keys[0]):
             # Keys name their content, so any old placement will do while no meta server answers.
             known = self._pool.stat_each(
                 [keys[index] for index in failed], accept_expired=True, fail_fast=fail_fast, timeout=0
@@ -341,7 +359,7 @@ class PrefixCache:
             try:
                 self._pool.read_many(
                     call,
-                    accept_expired=True,
+                    accept_expired=not erasure.is_erasable(str(call[0].key)),
                     fail_fast=True,
                     timeout=_left(deadline),
                     on_progress=functools.partial(layers.landed, first) if layers else None,
@@ -352,30 +370,28 @@ class PrefixCache:
                 return first + error.complete_objects
         return len(reads)
 
-    def _put_next(self, prompt: Prompt, state: Lent, start: int, deadline: float, ttl: float | None) -> int:
+    def _put_next(self, prompt: Prompt, state: Lent, start: int, terms: _Terms) -> int:
         """Stores as many blocks from `start` as suit one object. Returns how many, or 0 if its key exists."""
-        most_blocks = self._most_blocks_in_a_call(state.borrowed)
+        deadline, most_blocks = terms.deadline, self._most_blocks_in_a_call(state.borrowed)
         blocks = min(self._object_blocks(deadline), most_blocks, len(prompt.ids) - start)
         try:
-            return blocks if self._put(prompt, state, start, start + blocks, deadline, ttl) else 0
+            return blocks if self._put(prompt, state, start, start + blocks, terms) else 0
         except ValueError:
             # The pool refuses an object that its nodes can't hold, and they may have been replaced.
             self._object_size.refresh(_left(deadline))
             if self._object_blocks(deadline) >= blocks:
                 raise
-            return self._put_next(prompt, state, start, deadline, ttl)
+            return self._put_next(prompt, state, start, terms)
 
     def _object_blocks(self, deadline: float) -> int:
         fitting = self._object_size.limit(_left(deadline)) // self.layout.block_bytes
         return max(1, min(fitting, _MAX_OBJECT_BLOCKS))
 
-    def _put(
-        self, prompt: Prompt, state: Lent, start: int, stop: int, deadline: float, ttl: float | None
-    ) -> bool:
-        listed = b"".join(prompt.ids[start:stop])
-        pages = state.buffers(self.layout, start, stop)
+    def _put(self, prompt: Prompt, state: Lent, start: int, stop: int, terms: _Terms) -> bool:
+        pages, filling = padding.padded(self.layout, state.to_read(), start, stop)
+        listed = b"".join(prompt.ids[start:stop]) + filling
         form = (
-            coding.encoded(self.layout, stop - start, pages, _left(deadline))
+            coding.encoded(self.layout, len(listed) // ID_BYTES, pages, _left(terms.deadline))
             if self._codes
             else contextlib.nullcontext((pages, b""))
         )
@@ -385,8 +401,9 @@ class PrefixCache:
                     self._key(prompt, start),
                     data,
                     attributes=listed + mark,
-                    ttl=ttl,
-                    timeout=_left(deadline),
+                    ttl=terms.ttl,
+                    as_of=terms.as_of,
+                    timeout=_left(terms.deadline),
                     on_copied=state.give_back if stop == len(prompt.ids) else None,
                 )
         except rangewell.Error:

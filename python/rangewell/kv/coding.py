@@ -12,6 +12,7 @@ from collections.abc import Iterator
 import rangewell
 from rangewell import _native
 from rangewell.kv.layout import Layout
+from rangewell.kv.padding import LEAST_OBJECT_BYTES
 from rangewell.kv.prompt import ID_BYTES
 
 BY_DEFAULT = (
@@ -53,7 +54,7 @@ def encoded(
     """What to put, and what follows the ids in its attributes."""
     with _room(blocks * layout.block_bytes) as room:
         size = _native.encode(pages, _units(layout)[0], room, timeout)
-        yield ([memoryview(room)[:size]], _MARK) if size else (pages, b"")
+        yield ([memoryview(room)[:size]], _MARK) if size >= LEAST_OBJECT_BYTES else (pages, b"")
 
 
 def destination(layout: Layout, stored: int, pages: list[rangewell.Buffers]) -> rangewell.Buffers:

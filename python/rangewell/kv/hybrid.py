@@ -7,7 +7,8 @@ a few tokens, which we call checkpoints. A hit is a token at which every group h
 
 Each group has a PrefixCache. A window's chains of objects begin where a checkpoint's window begins, and
 where windows overlap the later one continues the earlier one's chain. To learn where to look, a match first
-follows the index: one more chain, with a byte for each block, whose objects end at the checkpoints.
+follows the index: one more chain, whose objects end at the checkpoints. Their bytes are never read, and are
+there only so that disks take them.
 """
 
 import dataclasses
@@ -16,7 +17,7 @@ import time
 from collections.abc import Callable, Sequence
 
 import rangewell
-from rangewell.kv import coding, reasons
+from rangewell.kv import coding, padding, reasons
 from rangewell.kv.cache import PrefixCache
 from rangewell.kv.layout import Layout
 from rangewell.kv.link import seconds_until
@@ -98,9 +99,13 @@ class HybridCache:
         self._full = [group for group in groups if group.reach is None]
         self._windows = [group for group in groups if group.reach is not None]
         model = (self._windows or groups)[0].layout.model
-        self._index = Group(Layout(model, "checkpoints", 1, 1, 1), alignment_of(groups))
+        self._index, self._old_index = (  # The second is what earlier releases stored. It is only read.
+            Group(Layout(model, "checkpoints", 1, size, 1), alignment_of(groups))
+            for size in (padding.LEAST_BLOCK_BYTES, 1)
+        )
         self._caches = {
-            group: PrefixCache(pool, group.layout, code_bf16=code_bf16) for group in (*groups, self._index)
+            group: PrefixCache(pool, group.layout, code_bf16=code_bf16)
+            for group in (*groups, self._index, self._old_index)
         }
 
     def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Hit:
@@ -109,12 +114,18 @@ class HybridCache:
         shared -= shared % self._index.block_tokens
         matches = {}
         why = "", ""  # Of the last match that came up short.
-        for group in [self._index, *self._full] if self._windows else self._full:
+        for group in self._full:
             match = matches[group.layout] = self._match(group, prompt, 0, shared, deadline)
             shared = match.blocks * group.block_tokens
             why = (match.reason, match.missing_key) if match.reason else why
         shared -= shared % self._index.block_tokens
-        checkpoints = self._checkpoints(matches[self._index.layout]) if self._windows else []
+        checkpoints = []
+        if self._windows:
+            indexes = self._match_indexes(prompt, shared, deadline)
+            matches |= {index.layout: index for index in indexes}
+            longest, checkpoints = indexes[-1], self._checkpoints(indexes)
+            shared = longest.blocks * self._index.block_tokens
+            why = (longest.reason, longest.missing_key) if longest.reason else why
 
         candidates = [shared, *(tokens for tokens in reversed(checkpoints) if tokens < shared)]
         for tokens in filter(None, candidates[:_MAX_CHECKPOINTS_TRIED]):
@@ -160,6 +171,9 @@ class HybridCache:
             good -= good % self._index.block_tokens
             if good <= start or (good < hit.tokens and not resumes_anywhere(self._groups)):
                 return start
+        for index in (self._index, self._old_index):
+            if index.layout in hit.matches:
+                self._caches[index].touch(hit.matches[index.layout])
         return good
 
     def save(
@@ -170,18 +184,22 @@ class HybridCache:
         *,
         timeout: float = 30.0,
         ttl: float | None = None,
+        as_of: float | None = None,
         on_copied: Callable[[], object] | None = None,
     ) -> list[int]:
         """Stores what the pool lacks to resume at each checkpoint. Returns the new blocks of each group.
 
         `checkpoints` are tokens, in rising order. Only the blocks that they need are read from `states`.
         `on_copied()` says that those may be changed. A save that fails may end without calling it.
+        `ttl` and `as_of` are as for a PrefixCache.
         """
         deadline = time.monotonic() + timeout
-        known = []
+        known, to_mark = [], []
         if self._windows:
-            index = self._match(self._index, prompt, 0, prompt.tokens, deadline)
-            known = sorted({*self._checkpoints(index), *checkpoints})
+            indexes = self._match_indexes(prompt, prompt.tokens, deadline)
+            known = sorted({*self._checkpoints(indexes), *checkpoints})
+            marked = indexes[0].blocks * self._index.block_tokens
+            to_mark = [each for each in known if each in checkpoints or marked < each < checkpoints[-1]]
         stored = dict.fromkeys(self._groups, 0)
         for group, state in zip(self._groups, states, strict=True):
             for tokens in checkpoints[-1:] if group.reach is None else checkpoints:
@@ -197,12 +215,17 @@ class HybridCache:
                     match=match,
                     timeout=deadline - time.monotonic(),
                     ttl=ttl,
+                    as_of=as_of,
                     on_copied=on_copied if last else None,
                 )
-        for tokens in checkpoints if self._windows else ():
+        for tokens in to_mark:
             marks = prompt_for(self._index, prompt, tokens)
             self._caches[self._index].save(
-                marks, Tensors([bytes(marks.tokens)]), timeout=deadline - time.monotonic(), ttl=ttl
+                marks,
+                Tensors([bytes(marks.tokens * padding.LEAST_BLOCK_BYTES)]),
+                timeout=deadline - time.monotonic(),
+                ttl=ttl,
+                as_of=as_of,
             )
         return [tokens // group.layout.block_tokens for group, tokens in stored.items()]
 
@@ -214,9 +237,17 @@ class HybridCache:
         """Brings all that the hit needs from disks into memory. Raises the first failure."""
         _raise_first(self._pool.prefetch([piece.key for piece in hit.pieces], timeout=timeout))
 
-    def _checkpoints(self, index: Match) -> list[int]:
+    def _match_indexes(self, prompt: Prompt, tokens: int, deadline: float) -> list[Match]:
+        """The index, and after it the old one if that reaches further."""
+        index = self._match(self._index, prompt, 0, tokens, deadline)
+        if index.reason in ("", reasons.TIMEOUT):
+            return [index]
+        old = self._match(self._old_index, prompt, 0, tokens, deadline)
+        return [index, old] if old.blocks > index.blocks else [index]
+
+    def _checkpoints(self, indexes: Sequence[Match]) -> list[int]:
         """Where earlier requests left checkpoints or parted from this prompt, in rising order."""
-        return [piece.stop * self._index.block_tokens for piece in index.pieces]
+        return sorted({piece.stop * self._index.block_tokens for index in indexes for piece in index.pieces})
 
     def _match_window(
         self, group: Group, prompt: Prompt, tokens: int, checkpoints: list[int], deadline: float

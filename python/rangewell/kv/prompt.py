@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 
 ID_BYTES = 16
 SHARED_KEYS = "kv/"
+TENANT_KEYS = "salt-"
 
 
 def key_prefix(tenant: str) -> str:
@@ -19,7 +20,7 @@ def key_prefix(tenant: str) -> str:
     """
     if not isinstance(tenant, str) or not tenant:
         raise ValueError(f"a tenant, or cache_salt, is a string that is not empty, unlike {tenant!r}")
-    return f"salt-{hashlib.sha256(tenant.encode(errors='surrogatepass')).hexdigest()[:32]}/"
+    return f"{TENANT_KEYS}{hashlib.sha256(tenant.encode(errors='surrogatepass')).hexdigest()[:32]}/"
 
 
 @dataclasses.dataclass(frozen=True)

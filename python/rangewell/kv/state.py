@@ -51,10 +51,10 @@ class Lent:
         self._on_given_back = on_given_back
         self.given_back = False
 
-    def buffers(self, layout: Layout, start: int, stop: int) -> list[rangewell.Buffers]:
+    def to_read(self) -> State:
         if self.given_back:
             raise rangewell.Unavailable("the pool refused state whose pages the engine has taken back since")
-        return self.borrowed.buffers(layout, start, stop)
+        return self.borrowed
 
     def give_back(self) -> None:
         """Does nothing unless someone is waiting for it, so that the state stays readable for a retry."""

@@ -1,10 +1,12 @@
 """Tells the back end the `cache_salt` of the pages in each call, so that their keys can show it.
 
-SGLang hashes the salt into its names for pages, but gives a back end only those names.
+SGLang hashes the salt into its names for pages, but gives a back end only those names. It may save a page
+long after its request has ended, so this also notes when the last request for each salted page arrived.
 """
 
 import contextvars
 import functools
+import time
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -12,6 +14,7 @@ from sglang.srt.mem_cache.buffer_mode.pipeline import BufferModePipeline
 from sglang.srt.mem_cache.hybrid_cache import hybrid_cache_controller as controller
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 
+from rangewell.kv.erasure import Arrivals
 from rangewell.kv.prompt import SHARED_KEYS, key_prefix
 
 _FIELD = "rangewell_salt"
@@ -25,7 +28,8 @@ def prefix_in(details: Mapping[str, Any]) -> str:
 
 
 @functools.cache
-def watch() -> None:
+def watch() -> Arrivals:
+    """Those of the salted pages, by SGLang's names for them."""
     make, describe = controller.StorageOperation.__init__, controller._storage_trace_extra
 
     def make_with_salt(operation: Any, pages: Any, tokens: Any, *arguments: Any, **options: Any) -> None:
@@ -45,6 +49,22 @@ def watch() -> None:
         BufferModePipeline.finish_backup_ack,
         lambda pipeline, ack: pipeline.ongoing_write_through[ack].intent.snapshot.key.cache_salt,
     )
+    return _watch_arrivals()
+
+
+def _watch_arrivals() -> Arrivals:
+    arrivals = Arrivals()
+    checkpoint = UnifiedRadixCache._checkpoint_into_tree
+
+    def checkpoint_and_note(cache: Any, req: Any, **options: Any) -> None:
+        checkpoint(cache, req, **options)
+        if req.cache_salt and req.last_node is not None:
+            tree, node = cache.tree_core, req.last_node
+            arrived = time.time() - (time.perf_counter() - req.time_stats.scheduler_recv_time)
+            arrivals.note([*tree.get_prefix_hash_values(node), *tree.get_hash_values(node)], arrived)
+
+    UnifiedRadixCache._checkpoint_into_tree = checkpoint_and_note
+    return arrivals
 
 
 def _saving(save: Callable[[Any, Any], Any], salt_of: Callable[[Any, Any], str | None]) -> Callable[..., Any]:

@@ -65,6 +65,8 @@ class RangewellStorage(HiCacheStorage):
             raise host.refuse("--enable-return-routed-experts")
         if features.enable_return_indexer_topk:
             raise host.refuse("--enable-return-indexer-topk")
+        if runtime_context.get_serving().enable_streaming_session:
+            raise host.refuse("--enable-streaming-session, whose second turn ends SGLang beside any back end")
         model = runtime_context.process_model_config()
         fixed = rotary.fixed_up_to(model.hf_config, dynamic=get_resolved_model_impl(model) == "transformers")
         if model.context_len > fixed:
@@ -73,7 +75,7 @@ class RangewellStorage(HiCacheStorage):
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
         self._saves = watched_saves()
-        salts.watch()
+        self._arrivals = salts.watch()
         # State from a prefill engine or an external cache may be of other weights, and SGLang does not tell
         # which pages hold that, or were computed on top of it.
         self._knows_origins = not (
@@ -218,7 +220,13 @@ class RangewellStorage(HiCacheStorage):
             pieces, rows = self._saves.to_send(self._pieces, self._rows(host_indices)[match.blocks - first :])
             memory = self._memory if pieces is self._pieces else kv.PagedMemory(pieces)
             state = memory.pages([0] * match.blocks + rows)
-            tokens = chains.cache.save(match.prompt, state, match=match, timeout=seconds_until(deadline))
+            tokens = chains.cache.save(
+                match.prompt,
+                state,
+                match=match,
+                timeout=seconds_until(deadline),
+                as_of=self._arrivals.earliest(keys),
+            )
             chains.remember(match.prompt.ids[match.blocks :])
             _log.info("Rangewell saved %d new tokens of %d", tokens, len(keys) * size)
             self._tell_routers(match.prompt, keys, extra_info)
@@ -229,7 +237,11 @@ class RangewellStorage(HiCacheStorage):
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Extra = None) -> dict[str, list[bool]]:
         def save(transfer: PoolTransfer, chains: Chains, deadline: float) -> int:
             return self._tails_for(transfer, extra_info).save(
-                chains.pool, transfer.keys, transfer.host_indices, deadline
+                chains.pool,
+                transfer.keys,
+                transfer.host_indices,
+                deadline,
+                self._arrivals.earliest(transfer.keys),
             )
 
         return {

@@ -11,6 +11,7 @@ import torch
 
 import rangewell
 from rangewell import kv
+from rangewell.kv import erasure, padding
 from rangewell.kv.link import seconds_until
 from rangewell.kv.prompt import SHARED_KEYS
 from rangewell.sglang.chains import ids_of
@@ -62,12 +63,25 @@ class Tails:
         whole = [(0, self.layout.block_bytes)]
         objects = self._objects(pages, self._tensors, self._rows(slots))
         reads = [rangewell.ObjectRead(key, whole, rows) for key, rows in objects]
-        pool.read_many(reads, accept_expired=True, fail_fast=True, timeout=seconds_until(deadline))
+        expired = not erasure.is_erasable(self._prefix)
+        pool.read_many(reads, accept_expired=expired, fail_fast=True, timeout=seconds_until(deadline))
 
-    def save(self, pool: rangewell.Pool, pages: Sequence[str], slots: torch.Tensor, deadline: float) -> int:
-        """Returns how many pages were new."""
+    def save(
+        self,
+        pool: rangewell.Pool,
+        pages: Sequence[str],
+        slots: torch.Tensor,
+        deadline: float,
+        arrived: float | None = None,
+    ) -> int:
+        """Returns how many pages were new. `arrived` is when they were last asked for."""
         objects = self._objects(pages, *self._saves.to_send(self._tensors, self._rows(slots)))
-        outcomes = pool.put_many(objects, seconds_until(deadline))
+        filling = bytes(max(padding.LEAST_OBJECT_BYTES - self.layout.block_bytes, 0))
+        outcomes = pool.put_many(
+            [(key, [*rows, filling]) for key, rows in objects],
+            seconds_until(deadline),
+            as_of=erasure.as_of(self._prefix, arrived),
+        )
         for outcome in outcomes:
             if isinstance(outcome, Exception):
                 raise outcome

@@ -37,6 +37,7 @@ class Save:
     number: int = 0  # A request may be saved several times.
     adapter: Adapter | None = None
     wishes: Wishes = dataclasses.field(default_factory=Wishes)
+    arrived: float | None = None  # The request's `time.time()`.
 
 
 @dataclasses.dataclass

@@ -35,6 +35,7 @@ class _Progress:
     request: Request
     limit: int  # No later token is saved.
     wishes: Wishes
+    arrived: float  # vLLM's own moves on with each turn of a streaming session.
     saved: int = 0  # The last checkpoint that was given to the workers.
     is_running: bool = False  # Otherwise it may count as computed what has yet to be loaded.
 
@@ -97,7 +98,9 @@ class Saves:
         except ValueError as mistake:  # A front end without our plug-in let it through.
             _log.warning("Rangewell saves nothing of %s: %s", request.request_id, mistake)
             return
-        self._progress[request.request_id] = _Progress(request, offload_limit(request), wishes)
+        self._progress[request.request_id] = _Progress(
+            request, offload_limit(request), wishes, request.arrival_time
+        )
         self._prefilling.add(request.request_id)
 
     def step(self, step: SchedulerOutput, tables_of: Callable[[str], Sequence[list[int]]]) -> list[Save]:
@@ -172,7 +175,15 @@ class Saves:
             ranks = [equals[hash(request.request_id) % len(equals)] for equals in self._equal_ranks]
             number, adapter = next(self._numbers), self._prompts.adapter_of(request)
             save = Save(
-                request.request_id, prompt, page_ids, checkpoints, ranks, number, adapter, progress.wishes
+                request.request_id,
+                prompt,
+                page_ids,
+                checkpoints,
+                ranks,
+                number,
+                adapter,
+                progress.wishes,
+                progress.arrived,
             )
             self._checkpoints.hold(page_ids)
             self._pending[save.number] = _Pending(save, self._workers, self._workers)

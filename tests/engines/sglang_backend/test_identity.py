@@ -10,6 +10,7 @@ from sglang.srt import runtime_context
 from sglang.srt.server_args import ServerArgs
 
 from engines.harness.support import some_weights
+from rangewell.sglang import identity as identity_module
 from rangewell.sglang.identity import model_of
 from rangewell.sglang.storage import RangewellStorage
 
@@ -75,7 +76,25 @@ def test_where_and_how_fast_an_engine_runs_does_not(llama, monkeypatch):
     )
 
 
-@pytest.mark.parametrize("flag", ["enable_return_routed_experts", "enable_return_indexer_topk"])
+def test_a_setting_of_the_host_cache_counts_unless_it_is_known_to_be_harmless(llama, monkeypatch):
+    def with_memory(**fields: object) -> str:
+        settings = identity_module._settings
+        with monkeypatch.context() as patch:
+            patch.setattr(identity_module, "_settings", lambda: settings() | {"memory": fields})
+            return identity(llama)
+
+    assert with_memory(hicache_ratio=3, hicache_storage_backend="dynamic") == with_memory()
+    assert with_memory(hicache_novelty=1) != with_memory()
+
+
+@pytest.mark.skipif("hicache_mamba_dtype" not in dir(ServerArgs), reason="it came with SGLang 1.0.2")
+def test_so_does_quantizing_recurrent_state_there(llama):
+    assert identity(llama, hicache_mamba_dtype="int8") != identity(llama)
+
+
+@pytest.mark.parametrize(
+    "flag", ["enable_return_routed_experts", "enable_return_indexer_topk", "enable_streaming_session"]
+)
 def test_what_sglang_keeps_for_each_token_beside_its_state_is_refused(llama, flag):
     config = types.SimpleNamespace(
         extra_config={"pool": "127.0.0.1:1"}, pp_size=1, attn_cp_size=1, dcp_size=1

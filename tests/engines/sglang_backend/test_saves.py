@@ -14,7 +14,7 @@ from engines.harness.server import running
 from engines.harness.sglang_server import Generation, SglangServer
 from engines.harness.support import in_one_process, random_tokens, some_weights
 from engines.sglang_backend.test_identity import published
-from local_pool import PATIENCE, LocalPool
+from local_pool import PATIENCE, LocalPool, eventually
 from rangewell import kv
 from rangewell.sglang import host, storage
 from rangewell.sglang.saves import Saves
@@ -60,6 +60,35 @@ def test_an_engine_whose_saves_are_stuck_goes_on_answering(site: tuple[LocalPool
     server.empty_own_cache()
     answers, loaded = ask_all()
     assert answers == expected and loaded >= 640
+    server.empty_own_cache()
+
+
+@pytest.mark.timeout(900)
+def test_erased_pages_are_not_written_back_though_their_salt_goes_on(
+    site: tuple[LocalPool, SglangServer],
+) -> None:
+    cluster, server = site
+    erased, later = random_tokens("erased", 320), random_tokens("later", 320)
+
+    def push_out() -> None:
+        for document in "pq":
+            assert ask(server, document, 0).tokens
+
+    def loaded(prompt: list[int]) -> int:
+        server.empty_own_cache()
+        return server.submit(prompt, cache_salt="ann").loaded
+
+    def is_saved_later() -> bool:
+        assert server.submit(later, cache_salt="ann").tokens
+        push_out()
+        return loaded(later) > 0
+
+    server.empty_own_cache()
+    assert server.submit(erased, cache_salt="ann").tokens
+    with cluster.connect() as pool:
+        assert pool.clear(prefix=kv.key_prefix("ann"), timeout=PATIENCE) == 0
+    eventually(is_saved_later)
+    assert loaded(erased) == 0
     server.empty_own_cache()
 
 
@@ -143,5 +172,5 @@ def test_pages_that_are_taken_from_a_running_save_do_not_reach_the_pool(
                 transfer = storage.PoolTransfer(name=storage.PoolName.SWA, host_indices=slots, keys=["page"])
                 done = back_end.batch_set_v2([transfer])[transfer.name]
         assert not memory.any()
-        stored = [pool.read(key, timeout=PATIENCE) for key in pool.keys(timeout=PATIENCE)]
+        stored = [pool.read(key, timeout=PATIENCE).rstrip(b"\0") for key in pool.keys(timeout=PATIENCE)]
         assert (done, stored) == (([True], [bytes(range(128, 192))]) if moment == "put" else ([False], []))

@@ -20,6 +20,7 @@ from engines.harness.server import running
 from engines.harness.support import in_one_process, random_tokens, write_tokenizer
 from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
 from local_pool import PATIENCE, ROOT, LocalPool, contents, eventually, run_program
+from rangewell import kv
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -158,6 +159,19 @@ def test_an_erasure_holds_though_a_holder_was_away(site: Site) -> None:
     assert [site.serve(prompt, salt)["reason"] for salt in ("carol", "dave")] == ["removed", "-"]
 
 
+def test_a_request_that_arrived_before_an_erasure_saves_nothing_after_it(site: Site) -> None:
+    prompt = random_tokens("overtaken", 100)
+    site.serve(prompt[:40], "erin")
+    site.engine.post("/pause?mode=keep&clear_cache=false")
+    overtaken = site.engine.submit(prompt, max_tokens=1, cache_salt="erin")
+    overtaken.wait_for("matched")
+    assert site.ask("erase", cache_salt="erin") == {"objects": 1}
+    site.engine.post("/resume")
+    assert overtaken.tokens
+    assert list(site.pool.keys(kv.key_prefix("erin"))) == []
+    eventually(lambda: site.serve(prompt, "erin")["loaded"] == "96")  # A later request is saved as ever.
+
+
 def test_the_loss_of_its_holders_is_a_reason_before_a_match_and_after_one(site: Site) -> None:
     prompt = random_tokens("lost", 100)
     holders = site.holders(site.serve(prompt)["key"])
@@ -199,6 +213,30 @@ def test_a_bad_wish_is_refused_and_stores_nothing(site: Site, wishes: object) ->
     with pytest.raises(AssertionError, match=r'kv_transfer_params must be.*"code":400'):
         _ = site.engine.submit(prompt, kv_transfer_params={"rangewell": wishes}).body
     assert site.ask("match", model="chat", token_ids=prompt)["tokens"] == 0
+
+
+ROUTES = {
+    "beams": ("/v1/completions", {"use_beam_search": True, "max_tokens": 1}),
+    "stream": ("/v1/completions", {"max_tokens": 1, "stream": True}),
+    "scoring": ("/generative_scoring", {"model": "chat", "items": [[5]], "label_token_ids": [6]}),
+}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_every_kind_of_route_obeys_the_wishes_or_refuses_them(site: Site, route: str) -> None:
+    def ttls_after(wishes: dict[str, object], status: int = 200) -> list[float | None]:
+        (path, fields), salt = ROUTES[route], f"salt{random.getrandbits(64)}"
+        body = {"query" if route == "scoring" else "prompt": random_tokens(salt, 100), **fields}
+        assert site.engine.status_of(path, **body, cache_salt=salt, kv_transfer_params=wishes) == status
+        return [site.pool.explain(key).ttl for key in site.pool.keys(kv.key_prefix(salt))]
+
+    assert ttls_after({"max_offload_tokens": 0}) == []
+    (ttl,) = ttls_after({"rangewell": {"ttl": 3600}})
+    assert ttl is not None and ttl < 3601
+    assert (
+        ttls_after({"rangewell": {"ttl": "soon"}}, 400) == ttls_after({"max_offload_tokens": "0"}, 400) == []
+    )
+    assert ttls_after({}) == [None]
 
 
 def test_every_panel_and_alert_for_engines_uses_their_metrics(site: Site) -> None:

@@ -1,0 +1,28 @@
+# The index of checkpoints did not last as long as its state
+
+**Found by.** A tester of the engines, a model.
+
+**How it showed.** With Gemma-3 or Qwen3-Next, 8 of 8 chats missed though all but 64 of their 7 million bytes were on disks. And in a full pool, a prompt that was loaded ten times a second missed in 66 of 150 requests.
+
+**Cause.** A match first follows the index, which had one byte for each block. Disks take no object under 4 KiB, nor one whose attributes are over an eighth of it. And only saves touched the index.
+
+**The same mistakes elsewhere.** Any object of state under 4 KiB, as from a small model with pages of one token, stranded the rest of its chain. A load that began past a chain's first objects, because the engine had those itself, let them age, though the next match needs them.
+
+**Fix.**
+
+- The index has 256 bytes for each block, under new keys. The old index is looked up where the new one ends early, and a save carries its checkpoints over.
+- A small object is filled up to 4 KiB with copies of its last block, under an id that no prompt has (`kv/padding.py`). Earlier releases read such objects as they are. SGLang's tails get zeros after their bytes. No object is coded to under 4 KiB.
+- A load touches the index, and a chain of which it skips the first object.
+
+**Other ways.**
+
+| Way | Why not |
+| --- | --- |
+| 4 KiB for each block of the index, under new keys, as in the tester's patch | 32 MiB for a prompt of 128,000 tokens, and stored state no longer loads |
+| Padding under the old keys | An engine of an earlier release would take the object for foreign, and neither hit nor save past it |
+| No index: the objects of full attention end at the same tokens | They also end every 400 MiB, and those false checkpoints would use up a match's four tries. Models without full attention still need one |
+| Disks take small objects | Each keeps a record in memory that is larger than itself, and would push others off |
+
+**Tests.** `tests/cluster/kv/test_lasting.py`. Before the fix, its first test loaded nothing for any of four kinds of model, and the second lost three of them. Both scripts show no harm.
+
+**The price.** A match whose index ends before its full attention does takes one more lookup, and so does each save. Engines of earlier releases do not see the checkpoints that new ones save. State whose old index has already gone stays out of reach until it is saved again.
