@@ -25,7 +25,7 @@ None but the last was built, so there are no numbers for them.
 
 ## The rule
 
-`PutOptions::as_of`. An owner refuses a commit whose data is older than a clear of its key, or than its own memory of clears. The connectors give the arrival of the request.
+A put may have an `as_of` (`src/client/dated_puts.h`). An owner refuses a commit whose data is older than a clear of its key, or than its own memory of clears. The connectors give the arrival of the request.
 It needs no wait, no write to the ledger and no change in the eraser, so clients of earlier releases erase with the same force. A put without it sends the same bytes as before.
 
 - **Clocks.** The writer takes a stamp from the answer to its Place, and moves it back by 1.1 times the data's age, measured after that answer. Sending the age with the commit would not do: a commit that is held up would look younger.
@@ -41,7 +41,7 @@ Only salted state is put so. Shared state would lose saves at each takeover for 
 - A request that arrives just after an erasure or a takeover, within a tenth of the time until its save, is not saved.
 - A refused put has sent its bytes first.
 - An owner keeps up to 32 KiB for each shard.
-- It is one more option of a put, in C++ and Python. I found no way to keep it inside the connectors.
+- Only the connectors use it. It began as a field of `PutOptions`, which was a feature, and changed that struct's size for programs that are already built. A program that saves through `rangewell.kv` itself must still end its saves before it erases.
 
 ## The model
 

@@ -191,6 +191,7 @@ class Client {
   Counters counters() const;
 
  private:
+  friend struct DatedPuts;
   struct Impl;
   explicit Client(std::shared_ptr<Impl> impl);
   std::shared_ptr<Impl> impl_;  // Shared with open views.

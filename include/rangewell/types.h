@@ -79,11 +79,6 @@ struct PutOptions {
   // The object is a miss once this long has passed since it was stored. It is above zero, and at most 3,650
   // days. Without it, the object stays until it is removed or evicted.
   std::optional<Duration> ttl = {};
-
-  // When the data's making began, by this host's clock. If a clear of the key has begun since, or the pool
-  // can no longer tell, the put stores nothing and is invalid. So a clear also ends what was still on its
-  // way.
-  std::optional<std::chrono::system_clock::time_point> as_of = {};
 };
 
 // One object of a PutMany: the concatenation of `data`, and attributes as in PutOptions.
@@ -94,10 +89,9 @@ struct ObjectPut {
 };
 
 struct PutManyOptions {
-  Duration timeout = std::chrono::seconds(30);                      // For the whole call.
-  uint32_t replicas = 0;                                            // 0 means the pool's default.
-  std::optional<Duration> ttl = {};                                 // For each object, as in PutOptions.
-  std::optional<std::chrono::system_clock::time_point> as_of = {};  // The same.
+  Duration timeout = std::chrono::seconds(30);  // For the whole call.
+  uint32_t replicas = 0;                        // 0 means the pool's default.
+  std::optional<Duration> ttl = {};             // For each object, as in PutOptions.
 };
 
 struct StatOptions {

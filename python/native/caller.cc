@@ -108,7 +108,7 @@ class Caller {
       std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
       PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
       options.ttl = ToTtl(ttl);
-      options.as_of = ToDate(as_of);
+      const client::AsOf date = ToDate(as_of);
       const std::optional<Fence> fence = call.loans().TakeFence(pace);
       options.timeout = pace.time_left();
       Launch(call, pace,
@@ -116,9 +116,10 @@ class Caller {
                if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox, kBytesSent);
                auto done = DeliverTo<Result<bool>>(mailbox);
                if (!fence)
-                 return client.PutAsync(name, std::move(buffers), std::move(options), std::move(done));
+                 return DatedPuts::PutAsync(client, name, std::move(buffers), std::move(options), date,
+                                            std::move(done));
                fence->pipeline->PutAsync(
-                   shared, fence->event, name, buffers, std::move(options),
+                   shared, fence->event, name, buffers, std::move(options), date,
                    [mailbox] { mailbox->Progress(kCopied, 0); }, std::move(done));
              });
     });
@@ -128,9 +129,11 @@ class Caller {
                                 nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       client::Batch batch = ToPuts(items, call, pace);
-      const PutManyOptions options{pace.time_left(), ToReplicas(replicas), ToTtl(ttl), ToDate(as_of)};
+      const PutManyOptions options{pace.time_left(), ToReplicas(replicas), ToTtl(ttl)};
+      const client::AsOf date = ToDate(as_of);
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
-        client.PutManyAsync(std::move(batch.objects), options, DeliverTo<std::vector<Result<bool>>>(mailbox));
+        DatedPuts::PutManyAsync(client, std::move(batch.objects), options, date,
+                                DeliverTo<std::vector<Result<bool>>>(mailbox));
       });
     });
   }

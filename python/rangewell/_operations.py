@@ -97,18 +97,15 @@ def put(
     replicas: int | None = None,
     attributes: bytes = b"",
     ttl: float | None = None,
-    as_of: float | None = None,
     on_progress: Callable[[int], object] | None = None,
     on_copied: Callable[[], object] | None = None,
+    _as_of: float | None = None,  # Only for the connectors: see kv/erasure.py.
 ) -> Operation[bool]:
     """Stores `data`, or the concatenation of a list of buffers, without copying it first.
 
     True means that every replica is complete. False means that the key exists, and nothing changed.
     `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`. With a
     `ttl`, the object is a miss once that many seconds have passed.
-
-    `as_of` is the `time.time()` at which the data's making began. If a clear of the key has begun since, or
-    the pool can no longer tell, nothing is stored, and it raises ValueError.
 
     Data on a GPU is first copied to the host. If that succeeds, `on_copied()` says that it may be changed.
     """
@@ -119,7 +116,7 @@ def put(
         elif what != _COPIED and on_progress is not None:
             on_progress(count)
 
-    arguments = (key, data, replicas, attributes, ttl, as_of, on_progress is not None)
+    arguments = (key, data, replicas, attributes, ttl, _as_of, on_progress is not None)
     call = client.put(*arguments, timeout, False) or (yield from _start_large(client.put, arguments, timeout))
     yield Wait(call, True, report if on_progress or on_copied else None)
     return call.result()
@@ -132,7 +129,7 @@ def put_many(
     *,
     replicas: int | None = None,
     ttl: float | None = None,
-    as_of: float | None = None,
+    _as_of: float | None = None,  # As in `put`.
 ) -> Operation[list[bool | Exception]]:
     """Stores up to 65,536 objects side by side, so that they are committed together.
 
@@ -145,7 +142,7 @@ def put_many(
     objects = (
         list(itertools.islice(items.items(), _native.MAX_KEYS + 1)) if isinstance(items, Mapping) else items
     )
-    arguments = (objects, replicas, ttl, as_of)
+    arguments = (objects, replicas, ttl, _as_of)
     try:
         call = client.put_many(*arguments, timeout, False) or (
             yield from _start_large(client.put_many, arguments, timeout)

@@ -233,7 +233,7 @@ class RangewellConnector:
         chunks = zip(keys, buffers, strict=True)
         for folder, same in itertools.groupby(chunks, lambda chunk: _folder_of(chunk[0])):
             as_of = erasure.as_of(folder, self._arrivals.earliest([folder]))
-            outcomes += pool.put_many(list(same), seconds_until(deadline), as_of=as_of)
+            outcomes += pool.put_many(list(same), seconds_until(deadline), _as_of=as_of)
         self._warn_of(outcomes, "A save in Rangewell failed")
         _log.debug("Rangewell was given %s", keys)
         stored = (buffer for buffer, outcome in zip(buffers, outcomes, strict=True) if outcome is True)

@@ -14,6 +14,7 @@
 #include "base/pool_address.h"
 #include "base/text.h"
 #include "base/values.h"
+#include "client/dated_puts.h"
 #include "client/engine.h"
 #include "client/runtime/refusals.h"
 #include "io/fork_guard.h"
@@ -269,8 +270,13 @@ Result<bool> Client::Put(std::string_view key, std::vector<ConstBuffer> data, Pu
 
 void Client::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
                       Done<Result<bool>> done) {
-  if (impl_->Refuses(done)) return;
-  impl_->engine.PutAsync(key, std::move(data), std::move(options), std::move(done));
+  DatedPuts::PutAsync(*this, key, std::move(data), std::move(options), std::nullopt, std::move(done));
+}
+
+void DatedPuts::PutAsync(Client& client, std::string_view key, std::vector<ConstBuffer> data,
+                         PutOptions options, client::AsOf as_of, Client::Done<Result<bool>> done) {
+  if (client.impl_->Refuses(done)) return;
+  client.impl_->engine.PutAsync(key, std::move(data), std::move(options), std::move(done), as_of);
 }
 
 std::vector<Result<bool>> Client::PutMany(std::vector<ObjectPut> objects, PutManyOptions options) {
@@ -280,8 +286,13 @@ std::vector<Result<bool>> Client::PutMany(std::vector<ObjectPut> objects, PutMan
 
 void Client::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
                           Done<std::vector<Result<bool>>> done) {
-  if (impl_->Refuses(done, objects.size())) return;
-  impl_->engine.PutManyAsync(std::move(objects), options, std::move(done));
+  DatedPuts::PutManyAsync(*this, std::move(objects), options, std::nullopt, std::move(done));
+}
+
+void DatedPuts::PutManyAsync(Client& client, std::vector<ObjectPut> objects, PutManyOptions options,
+                             client::AsOf as_of, Client::Done<std::vector<Result<bool>>> done) {
+  if (client.impl_->Refuses(done, objects.size())) return;
+  client.impl_->engine.PutManyAsync(std::move(objects), options, std::move(done), as_of);
 }
 
 Status Client::Read(std::string_view key, std::vector<Range> ranges, Buffer into, ReadOptions options) {

@@ -139,7 +139,7 @@ void Engine::Reach(Duration timeout, Done<Status> done) {
 }
 
 void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
-                      Done<Result<bool>> done) {
+                      Done<Result<bool>> done, AsOf as_of) {
   Time began = Now();
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
@@ -154,13 +154,14 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   const auto call = NewCall<Result<bool>>(began + options.timeout, ChangeTimedOut(), std::move(done));
   call->Guard(options.on_progress);
   context_->calls.Add(call);
-  io_thread.Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified), std::move(data), *size,
-                                                  std::move(options), call, /*data_access=*/call, ticket),
-                   call);
+  io_thread.Launch(
+      std::make_unique<PutOperation>(*context_, std::move(*qualified), std::move(data), *size,
+                                     std::move(options), as_of, call, /*data_access=*/call, ticket),
+      call);
 }
 
 void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
-                          Done<std::vector<Result<bool>>> done) {
+                          Done<std::vector<Result<bool>>> done, AsOf as_of) {
   const Time began = Now();
   const size_t count = objects.size();
   Batch batch(std::move(objects));
@@ -174,7 +175,7 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
   const auto call = NewCall<Outcomes>(began + options.timeout, Outcomes(count, too_late), std::move(done));
   Launch(*context_, call, *context_->io_threads.front(), [&] {
-    return std::make_unique<PutManyOperation>(*context_, std::move(batch), *sizes, options, call);
+    return std::make_unique<PutManyOperation>(*context_, std::move(batch), *sizes, options, as_of, call);
   });
 }
 

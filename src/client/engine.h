@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "access/credentials.h"
+#include "client/operations/put/as_of.h"
 #include "io/loop.h"
 #include "rangewell/client.h"
 
@@ -41,9 +42,9 @@ class Engine {
   void Reach(Duration timeout, Done<Status> done);
 
   void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
-                Done<Result<bool>> done);
+                Done<Result<bool>> done, AsOf as_of = {});
   void PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
-                    Done<std::vector<Result<bool>>> done);
+                    Done<std::vector<Result<bool>>> done, AsOf as_of = {});
   void ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done);
   void OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
                      Done<Result<View>> done);

@@ -59,15 +59,15 @@ void Pipeline::ReadAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> af
 }
 
 void Pipeline::PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::string key,
-                        const std::vector<ConstBuffer>& data, PutOptions options,
+                        const std::vector<ConstBuffer>& data, PutOptions options, client::AsOf as_of,
                         std::function<void()> on_copied, Client::Done<Result<bool>> done) {
   std::vector<Buffer> sources;
   sources.reserve(data.size());
   for (const ConstBuffer each : data) sources.emplace_back(const_cast<std::byte*>(each.data()), each.size());
   Transfer::Options transfer_options = OptionsFor(std::move(client), std::move(after), options.timeout);
   Launch(*puts_, std::make_unique<StreamedPut>(*puts_, std::move(transfer_options), std::move(key),
-                                               std::move(sources), std::move(options), std::move(on_copied),
-                                               std::move(done)));
+                                               std::move(sources), std::move(options), as_of,
+                                               std::move(on_copied), std::move(done)));
 }
 
 Transfer::Options Pipeline::OptionsFor(std::weak_ptr<Client> client, std::shared_ptr<Event> after,

@@ -3,6 +3,7 @@
 // engine's own thread is not held up. docs/gpu.md describes it for users.
 #pragma once
 
+#include "client/dated_puts.h"
 #include "device/streamed_read.h"
 #include "io/loop_threads.h"
 
@@ -27,8 +28,8 @@ class Pipeline {
   void ReadAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::vector<ObjectRead> objects,
                  const std::vector<Coding>& codings, ReadOptions options, Client::Done<ReadOutcome> done);
   void PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::string key,
-                const std::vector<ConstBuffer>& data, PutOptions options, std::function<void()> on_copied,
-                Client::Done<Result<bool>> done);
+                const std::vector<ConstBuffer>& data, PutOptions options, client::AsOf as_of,
+                std::function<void()> on_copied, Client::Done<Result<bool>> done);
 
  private:
   Pipeline(std::unique_ptr<Device> device, Sizes sizes) : device_(std::move(device)), sizes_(sizes) {}

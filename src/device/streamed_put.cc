@@ -11,13 +11,15 @@ constexpr size_t kMaxChunksQueued = 8;
 }  // namespace
 
 StreamedPut::StreamedPut(Path& path, Options transfer_options, std::string key, std::vector<Buffer> data,
-                         PutOptions options, std::function<void()> on_copied, Client::Done<Result<bool>> done)
+                         PutOptions options, client::AsOf as_of, std::function<void()> on_copied,
+                         Client::Done<Result<bool>> done)
     : Transfer(path, std::move(transfer_options)),
       key_(std::move(key)),
       size_(TotalSize(data)),
       chunk_count_((size_ + sizes().chunk_bytes - 1) / sizes().chunk_bytes),
       data_(std::move(data)),
       options_(std::move(options)),
+      as_of_(as_of),
       on_copied_(std::move(on_copied)),
       done_(std::move(done)) {}
 
@@ -69,8 +71,8 @@ void StreamedPut::Send() {
   const std::shared_ptr<Client> client = LockClient();
   if (!client) return;
   options_.timeout = time_left();
-  client->PutAsync(key_, chunks_, std::move(options_),
-                   Expect<Result<bool>>([this](Result<bool> outcome) { outcome_ = std::move(outcome); }));
+  DatedPuts::PutAsync(*client, key_, chunks_, std::move(options_), as_of_,
+                      Expect<Result<bool>>([this](Result<bool> outcome) { outcome_ = std::move(outcome); }));
 }
 
 void StreamedPut::End() {

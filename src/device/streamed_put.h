@@ -3,6 +3,7 @@
 // because a put that loses a node has to send all of it again.
 #pragma once
 
+#include "client/dated_puts.h"
 #include "device/cursors.h"
 #include "device/transfer.h"
 
@@ -12,7 +13,8 @@ class StreamedPut final : public Transfer {
  public:
   // `data` is on the device. `on_copied` runs when it is no longer needed, unless the put fails before that.
   StreamedPut(Path& path, Options transfer_options, std::string key, std::vector<Buffer> data,
-              PutOptions options, std::function<void()> on_copied, Client::Done<Result<bool>> done);
+              PutOptions options, client::AsOf as_of, std::function<void()> on_copied,
+              Client::Done<Result<bool>> done);
 
   bool Advance(bool may_take_slots) override;
   void End() override;
@@ -29,6 +31,7 @@ class StreamedPut final : public Transfer {
   const size_t chunk_count_;
   BufferCursor data_;
   PutOptions options_;
+  const client::AsOf as_of_;
   const std::function<void()> on_copied_;
   const Client::Done<Result<bool>> done_;
 

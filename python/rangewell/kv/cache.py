@@ -175,7 +175,7 @@ class PrefixCache:
         match: Match | None = None,
         timeout: float = 30.0,
         ttl: float | None = None,
-        as_of: float | None = None,
+        _arrived: float | None = None,  # Only for the connectors: see erasure.py.
         on_copied: Callable[[], object] | None = None,
     ) -> int:
         """Stores the blocks that the pool lacks, and returns how many tokens that was.
@@ -183,16 +183,13 @@ class PrefixCache:
         Passing a recent `match` of this prompt, or of its beginning, saves looking those objects up again.
         With a `ttl`, the blocks that it stores expire after so many seconds.
 
-        `as_of` is the `time.time()` at which the request arrived. If the prompt's tenant has been erased
-        since, the save is refused. Without it, a save that is late can bring erased state back.
-
         `on_copied()` is called once, even if the save fails, as soon as `state` may be changed. On a GPU that
         is when the last object has been copied to the host, before it is sent. If another writer then turns
         out to have that object's key, the blocks that it lacks are left for a later save.
         """
         lent = Lent(state, on_copied)
         try:
-            terms = _Terms(time.monotonic() + timeout, ttl, erasure.as_of(prompt.key_prefix, as_of))
+            terms = _Terms(time.monotonic() + timeout, ttl, erasure.as_of(prompt.key_prefix, _arrived))
             return self._save(prompt, lent, match, terms)
         finally:
             lent.give_back()
@@ -402,7 +399,7 @@ class PrefixCache:
                     data,
                     attributes=listed + mark,
                     ttl=terms.ttl,
-                    as_of=terms.as_of,
+                    _as_of=terms.as_of,
                     timeout=_left(terms.deadline),
                     on_copied=state.give_back if stop == len(prompt.ids) else None,
                 )

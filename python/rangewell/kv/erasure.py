@@ -1,6 +1,6 @@
 """The two rules by which a tenant's state stays gone, once its `key_prefix` has been cleared. No I/O.
 
-It is read only under a lease, and never with `accept_expired`. And it is put with an `as_of`, which is when
+It is read only under a lease, and never with `accept_expired`. And it is put with an `_as_of`, which is when
 the request for it arrived, so that the pool refuses what was asked for before the clear, however late it
 comes.
 """

@@ -184,14 +184,13 @@ class HybridCache:
         *,
         timeout: float = 30.0,
         ttl: float | None = None,
-        as_of: float | None = None,
+        _arrived: float | None = None,  # As for a PrefixCache.
         on_copied: Callable[[], object] | None = None,
     ) -> list[int]:
         """Stores what the pool lacks to resume at each checkpoint. Returns the new blocks of each group.
 
         `checkpoints` are tokens, in rising order. Only the blocks that they need are read from `states`.
         `on_copied()` says that those may be changed. A save that fails may end without calling it.
-        `ttl` and `as_of` are as for a PrefixCache.
         """
         deadline = time.monotonic() + timeout
         known, to_mark = [], []
@@ -215,7 +214,7 @@ class HybridCache:
                     match=match,
                     timeout=deadline - time.monotonic(),
                     ttl=ttl,
-                    as_of=as_of,
+                    _arrived=_arrived,
                     on_copied=on_copied if last else None,
                 )
         for tokens in to_mark:
@@ -225,7 +224,7 @@ class HybridCache:
                 Tensors([bytes(marks.tokens * padding.LEAST_BLOCK_BYTES)]),
                 timeout=deadline - time.monotonic(),
                 ttl=ttl,
-                as_of=as_of,
+                _arrived=_arrived,
             )
         return [tokens // group.layout.block_tokens for group, tokens in stored.items()]
 

@@ -225,7 +225,7 @@ class RangewellStorage(HiCacheStorage):
                 state,
                 match=match,
                 timeout=seconds_until(deadline),
-                as_of=self._arrivals.earliest(keys),
+                _arrived=self._arrivals.earliest(keys),
             )
             chains.remember(match.prompt.ids[match.blocks :])
             _log.info("Rangewell saved %d new tokens of %d", tokens, len(keys) * size)

@@ -80,7 +80,7 @@ class Tails:
         outcomes = pool.put_many(
             [(key, [*rows, filling]) for key, rows in objects],
             seconds_until(deadline),
-            as_of=erasure.as_of(self._prefix, arrived),
+            _as_of=erasure.as_of(self._prefix, arrived),
         )
         for outcome in outcomes:
             if isinstance(outcome, Exception):

@@ -157,7 +157,7 @@ class WorkerSide:
                 save.checkpoints,
                 timeout=seconds_until(deadline),
                 ttl=save.wishes.ttl,
-                as_of=save.arrived,
+                _arrived=save.arrived,
                 on_copied=release_pages,
             )
             size = sum(blocks * g.layout.block_bytes for blocks, g in zip(stored, self.groups, strict=True))

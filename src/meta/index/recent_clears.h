@@ -1,5 +1,5 @@
 // The clears that an owner has lately stamped. They refuse the puts of data that is older than they are, so
-// that such a put ends the same way whether it commits before a clear or after it. See PutOptions::as_of.
+// that such a put ends the same way whether it commits before a clear or after it. See client/dated_puts.h.
 #pragma once
 
 #include <deque>

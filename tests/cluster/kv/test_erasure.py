@@ -26,7 +26,7 @@ def test_a_save_for_a_request_from_before_an_erasure_stores_nothing(
 ) -> None:
     def save(tenant: str, arrived: float) -> list[int]:
         cache = kv.HybridCache(pool, groups)
-        return cache.save(prompt_of(tenant), [STATE], [40], timeout=PATIENCE, as_of=arrived)
+        return cache.save(prompt_of(tenant), [STATE], [40], timeout=PATIENCE, _arrived=arrived)
 
     arrived = time.time()
     pool.clear(prefix=kv.key_prefix("ann"), timeout=PATIENCE)
@@ -41,19 +41,19 @@ def test_many_puts_are_refused_each_by_its_own_key(pool: rangewell.Pool) -> None
     def old_enough() -> float:
         """The pool may be so new that it can vouch for no earlier time."""
         date = time.time() - 5
-        pool.put("probe", b"", PATIENCE, as_of=date)
+        pool.put("probe", b"", PATIENCE, _as_of=date)
         return date + 5
 
     arrived = eventually(old_enough, despite=(ValueError,))
     pool.clear(prefix="ann/", timeout=PATIENCE)
-    refused, stored = pool.put_many({"ann/1": b"1", "bob/1": b"1"}, PATIENCE, as_of=arrived)
+    refused, stored = pool.put_many({"ann/1": b"1", "bob/1": b"1"}, PATIENCE, _as_of=arrived)
     assert isinstance(refused, ValueError) and stored is True
 
 
 @pytest.mark.parametrize("date", [-1, float("nan"), 1e30, "now", True])
 def test_a_bad_date_is_refused(pool: rangewell.Pool, date: object) -> None:
     with pytest.raises(ValueError, match="as_of must be"):
-        pool.put("key", b"", as_of=date)
+        pool.put("key", b"", _as_of=date)
 
 
 def test_erased_state_is_not_loaded_from_a_holder_that_was_away(start_pool: Callable[..., LocalPool]) -> None:

@@ -21,10 +21,11 @@ constexpr size_t kMaxRunningOnCrowdedThread = 64;
 }  // namespace
 
 PutManyOperation::PutManyOperation(Context& context, Batch batch, std::span<const uint64_t> sizes,
-                                   PutManyOptions options, CallPtr<Outcomes> call)
+                                   PutManyOptions options, AsOf as_of, CallPtr<Outcomes> call)
     : context_(context),
       batch_(std::move(batch)),
       options_(options),
+      as_of_(as_of),
       call_(std::move(call)),
       timed_out_(ChangeTimedOut()) {
   items_.reserve(sizes.size());
@@ -66,10 +67,10 @@ void PutManyOperation::StartPut(size_t index) {
   PutOptions options{.timeout = options_.timeout,
                      .replicas = options_.replicas,
                      .attributes = object.attributes,
-                     .ttl = options_.ttl,
-                     .as_of = options_.as_of};
+                     .ttl = options_.ttl};
   context_.IoThreadForPut(IsSmallObject(size, object.attributes))
-      .Launch(std::make_unique<PutOperation>(context_, object.key, object.data, size, std::move(options), put,
+      .Launch(std::make_unique<PutOperation>(context_, object.key, object.data, size, std::move(options),
+                                             as_of_, put,
                                              /*data_access=*/call_, std::nullopt),
               put);
 }

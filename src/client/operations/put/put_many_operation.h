@@ -8,6 +8,7 @@
 
 #include <set>
 
+#include "client/operations/put/as_of.h"
 #include "client/operations/put/batch.h"
 #include "client/runtime/context.h"
 
@@ -23,7 +24,7 @@ class PutManyOperation final : public Operation {
   using Outcomes = std::vector<Result<bool>>;
 
   PutManyOperation(Context& context, Batch batch, std::span<const uint64_t> sizes, PutManyOptions options,
-                   CallPtr<Outcomes> call);
+                   AsOf as_of, CallPtr<Outcomes> call);
 
   void Start() override { StartMore(); }
   // Gives `status` to the keys that have no outcome yet.
@@ -39,6 +40,7 @@ class PutManyOperation final : public Operation {
   const Batch batch_;
   std::vector<Item> items_;
   const PutManyOptions options_;
+  const AsOf as_of_;
   const CallPtr<Outcomes> call_;
   const Status timed_out_;
 

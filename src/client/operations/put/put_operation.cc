@@ -21,14 +21,15 @@ Stamp Backdated(Stamp stamp, std::chrono::system_clock::time_point then, Duratio
 }  // namespace
 
 PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
-                           PutOptions options, const CallPtr<Result<bool>>& call,
+                           PutOptions options, AsOf as_of, const CallPtr<Result<bool>>& call,
                            std::shared_ptr<Call> data_access, std::optional<Admission::Ticket> ticket)
     : ChangeOperation(context, std::move(key), call),
       source_(std::make_shared<PutSource>(std::move(data), size, std::move(options.attributes),
                                           std::move(data_access))),
       deadline_(call->deadline()),
       ticket_(ticket),
-      options_(std::move(options)) {}
+      options_(std::move(options)),
+      as_of_(as_of) {}
 
 PutOperation::~PutOperation() {
   const Time now = loop().Now();
@@ -48,7 +49,7 @@ void PutOperation::Place() {
   wire::Place& place = *call.mutable_place();
   place.set_key(key_);
   place.set_size(source_->size());
-  place.set_wants_stamp(options_.as_of.has_value());
+  place.set_wants_stamp(as_of_.has_value());
   if (doubt_) wire::SetVersion(place.mutable_in_doubt(), doubt_->version());
   place.set_replicas(replicas_.empty() ? options_.replicas : static_cast<uint32_t>(replica_count_));
   for (const std::string& node : retries_.failed_nodes()) place.add_avoid(node);
@@ -68,8 +69,8 @@ void PutOperation::Place() {
              NoteOwnersAnswer(response, heard);
              if (response.answer() == wire::OK) {
                replica_count_ = kept + response.nodes_size();
-               if (options_.as_of && response.has_found_at())
-                 as_of_ = Backdated(wire::StampOf(response.found_at()), *options_.as_of, loop().UnixTime());
+               if (as_of_ && response.has_found_at())
+                 as_of_stamp_ = Backdated(wire::StampOf(response.found_at()), *as_of_, loop().UnixTime());
                return Replace(replaced, response);
              }
              if (!avoided_slow || response.answer() == wire::EXISTS) return Placed(response);
@@ -218,7 +219,7 @@ void PutOperation::Commit() {
   commit.set_exact_replicas(options_.replicas != 0);
   commit.set_completes(doubt_.has_value());
   if (options_.ttl) commit.set_ttl_ms(std::chrono::ceil<std::chrono::milliseconds>(*options_.ttl).count());
-  if (as_of_) wire::SetStamp(commit.mutable_as_of(), *as_of_);
+  if (as_of_stamp_) wire::SetStamp(commit.mutable_as_of(), *as_of_stamp_);
   for (const Replica& replica : replicas_) {
     commit.add_holders(replica.upload->node());
     commit.add_incarnations(replica.incarnation);

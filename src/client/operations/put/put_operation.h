@@ -6,6 +6,7 @@
 
 #include "base/stamp.h"
 #include "client/operations/change_operation.h"
+#include "client/operations/put/as_of.h"
 #include "client/operations/put/put_doubt.h"
 #include "client/operations/put/put_retries.h"
 
@@ -18,8 +19,8 @@ class PutOperation final : public ChangeOperation {
   // `data_access` is the call that lent `data`, which for one put of many is not `call`. Such a put has no
   // ticket.
   PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
-               PutOptions options, const CallPtr<Result<bool>>& call, std::shared_ptr<Call> data_access,
-               std::optional<Admission::Ticket> ticket);
+               PutOptions options, AsOf as_of, const CallPtr<Result<bool>>& call,
+               std::shared_ptr<Call> data_access, std::optional<Admission::Ticket> ticket);
   ~PutOperation() override;
 
  private:
@@ -55,8 +56,9 @@ class PutOperation final : public ChangeOperation {
   const Time deadline_;
   std::optional<Admission::Ticket> ticket_;
   PutOptions options_;
+  const AsOf as_of_;
 
-  std::optional<Stamp> as_of_;  // That of the options, on the clock of the owner that last chose nodes.
+  std::optional<Stamp> as_of_stamp_;  // On the clock of the owner that last chose nodes.
   Version version_;
   size_t replica_count_ = 0;             // Known once the owner has chosen nodes.
   std::vector<uint64_t> uploads_begun_;  // Of this version: the hashes of their nodes' addresses.

@@ -1,4 +1,4 @@
-// A put of data that is older than a clear leaves nothing, whenever it commits. See PutOptions::as_of.
+// A put of data that is older than a clear leaves nothing, whenever it commits. See client/dated_puts.h.
 #include "meta/index/recent_clears.h"
 #include "stories/story.h"
 
@@ -14,6 +14,12 @@ class LatePuts : public Story {
     writer_ = &sim->StartTenant("other", nullptr);
     eraser_ = &sim->StartTenant("other", nullptr);
     sim->RunFor(5s);
+  }
+
+  void TearDown() override {
+    const auto clear = [](client::Engine& engine, auto done) { engine.ClearAsync({60s}, done); };
+    EXPECT_EQ(Await(Launch<uint64_t>(*eraser_, clear)), Code::kOk);
+    Story::TearDown();  // It removes only the keys of its own clients.
   }
 
   Date Today() const { return Date(writer_->process->UnixTime()); }
@@ -35,7 +41,7 @@ class LatePuts : public Story {
 
   auto BeginPut(const std::string& key, Date as_of, Duration timeout = 30s) {
     return Launch<bool>(*writer_, [=](client::Engine& engine, auto done) {
-      engine.PutAsync(key, {}, {.timeout = timeout, .as_of = as_of}, done);
+      engine.PutAsync(key, {}, {.timeout = timeout}, done, as_of);
     });
   }
 
