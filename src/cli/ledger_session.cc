@@ -43,6 +43,11 @@ Result<std::unique_ptr<LedgerSession>> LedgerSession::Open(const std::string& ad
   return session;
 }
 
+std::unique_ptr<ledger::Ledger> LedgerSession::OpenAnother(const std::string& address) {
+  auto ledger = ledger::Open(loop(), address, keys_.credentials());
+  return ledger.ok() ? std::move(*ledger) : nullptr;
+}
+
 Result<uint64_t> LedgerSession::Found(meta::Founding founding, const KeepTrying& keep_trying) {
   if (!founding.replace) {
     if (Status created = ledger::Create(address_); !created.ok()) return created;
@@ -56,10 +61,14 @@ Result<uint64_t> LedgerSession::Found(meta::Founding founding, const KeepTrying&
   return Persist<uint64_t>([&] { return Await<Result<uint64_t>>(found); }, keep_trying);
 }
 
+std::optional<ledger::Page> LedgerSession::ReadWatched() {
+  return Await<std::optional<ledger::Page>>(
+      [&](auto done) { ledger_->Read(meta::StoredMap::Scan(), kReadTimeout, std::move(done)); });
+}
+
 Result<wire::PoolMap> LedgerSession::ReadMap(const KeepTrying& keep_trying) {
   const auto attempt = [&]() -> Result<wire::PoolMap> {
-    const auto page = Await<std::optional<ledger::Page>>(
-        [&](auto done) { ledger_->Read(meta::StoredMap::Scan(), kReadTimeout, std::move(done)); });
+    const std::optional<ledger::Page> page = ReadWatched();
     if (!page) return Status(Code::kUnavailable, "the ledger does not answer: check that it is running");
     meta::StoredMap stored = meta::StoredMap::In(*page);
     if (stored.map) return std::move(*stored.map);

@@ -26,6 +26,7 @@ class LedgerSession {
 
   // Gives the pool's id.
   Result<uint64_t> Found(meta::Founding founding, const KeepTrying& keep_trying);
+  std::optional<ledger::Page> ReadWatched();  // One attempt.
   // Gives kInvalid if the ledger has none that can be read.
   Result<wire::PoolMap> ReadMap(const KeepTrying& keep_trying);
 
@@ -40,6 +41,8 @@ class LedgerSession {
   io::Loop& loop() { return *threads_.loops().front(); }
   ledger::Ledger& ledger() { return *ledger_; }
   const std::string& address() const { return address_; }
+  // With the same keys, and for the same loop. Null if the address is malformed.
+  std::unique_ptr<ledger::Ledger> OpenAnother(const std::string& address);
 
  private:
   access::KeyWatcher keys_;

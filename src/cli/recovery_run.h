@@ -9,9 +9,11 @@ namespace rangewell::cli {
 
 class RecoveryRun {
  public:
-  RecoveryRun(LedgerSession& session, meta::RecoveryOptions options)
-      : session_(session),
-        recovery_(std::make_unique<meta::Recovery>(session.loop(), session.ledger(), std::move(options))) {}
+  RecoveryRun(LedgerSession& session, meta::RecoveryOptions options) : session_(session) {
+    options.ledger = session.address();
+    options.open_ledger = [&session](const std::string& address) { return session.OpenAnother(address); };
+    recovery_ = std::make_unique<meta::Recovery>(session.loop(), session.ledger(), std::move(options));
+  }
   RecoveryRun(const RecoveryRun&) = delete;
   ~RecoveryRun() {
     session_.Await<bool>([this](const auto& done) {

@@ -197,6 +197,7 @@ void NodeStreams::SendHeartbeat(uint64_t peer) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_clock_ns(node->heartbeat_at.time_since_epoch().count());
     parts_.grants.FillHeartbeat(*node, reply);
+    if (reply.has_mark()) reply.mutable_mark()->set_ledger(config_.ledger);
     if (parts_.shards.HasMarksFor(*node, to.entries_landed) || to.has_news) {
       reply.set_lists_shards(true);
       to.has_news = parts_.shards.FillHeartbeat(*node, reply);

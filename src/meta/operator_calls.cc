@@ -95,6 +95,7 @@ void Server::CallRoll(const wire::RollCall& call, const Respond& respond) {
   roll.set_confirmed(membership_->confirmed());
   *roll.mutable_map() = membership_->map();
   roll.set_halted(membership_->halt().why());
+  if (const ViewLog* counted = grants_->counted()) roll.set_counted(counted->number());
   roll.set_knock(membership_->knock());
   roll.set_next_generation(membership_->next_generation());
   nodes_->AddTo(roll);

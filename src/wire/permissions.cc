@@ -75,6 +75,7 @@ constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber),
                                 Bytes(Mark::kHistoryFieldNumber, 4 * kKiB),
                                 Repeated(64, Nested(Mark::kGapsFieldNumber))};
 constexpr FieldLimit kPoolMark[] = {Nested(PoolMark::kPositionFieldNumber),
+                                    Text(PoolMark::kLedgerFieldNumber),
                                     Repeated(kTermsInAMark, Nested(PoolMark::kHistoryFieldNumber))};
 constexpr FieldLimit kShardReport[] = {
     Nested(ShardReport::kMarkFieldNumber, kMark), Nested(ShardReport::kSyncedFieldNumber),

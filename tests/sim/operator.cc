@@ -86,7 +86,12 @@ void Operator::Recover(RecoveryOptions::Unproved order, std::vector<std::string>
     if (meta.process != nullptr) (meta.running() ? options.servers : options.dead).push_back(meta.address);
   }
   Program& tool = pool_.StartTool();
-  options.credentials = pool_.CredentialsOf(tool);
+  if (pool_.shape().tokens) options.credentials = Pool::CredentialsOfTenant("*", access::Right::kAdmin);
+  options.ledger = pool_.ledger().address;
+  options.open_ledger = [this, &tool](const std::string& address) {
+    const bool reached = old_ledger != nullptr && old_ledger->address == address;
+    return reached ? old_ledger->Open(*tool.process, *tool.loops[0]) : nullptr;
+  };
   tool.recovery = std::make_unique<meta::Recovery>(*tool.loops[0], *tool.ledger, options);
   const auto end = [this, &tool, done](const Result<RecoveryPlan>& outcome) {
     if (!outcome.ok()) pool_.Tell("recover fails: " + outcome.status().message());

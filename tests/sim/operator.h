@@ -23,6 +23,8 @@ class Operator {
   uint64_t recoveries() const { return recoveries_; }
   uint64_t orders() const { return orders_; }
 
+  LedgerService* old_ledger = nullptr;  // `recover` can reach it.
+
  private:
   void LookSoon();
   void Choose(const meta::RecoveryPlan& plan);

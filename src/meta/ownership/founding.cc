@@ -73,6 +73,24 @@ ledger::Transaction BeginGeneration(const ledger::Page& page, const wire::PoolMa
   return transaction;
 }
 
+void RetireLedger(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint32_t generation,
+                  const io::Callback& done) {
+  ledger.Read(StoredMap::Scan(), kTimeout, [=, &loop, &ledger](const std::optional<ledger::Page>& page) {
+    const StoredMap old = page ? StoredMap::In(*page) : StoredMap();
+    if (!old.map || old.map->pool_id() != pool_id || old.map->generation().number() >= generation ||
+        !old.map->halted().empty())
+      return done();
+    wire::PoolMap retired = *old.map;
+    retired.set_halted("`rangewell recover` has moved the pool from this ledger to another");
+    ledger::Transaction transaction{.urgent = true};
+    old.Replace(std::move(retired), loop.Random(), transaction);
+    ledger.Apply(std::move(transaction), kTimeout, [=, &loop, &ledger](ledger::Commit commit) {
+      commit.outcome == ledger::Outcome::kRefused ? RetireLedger(loop, ledger, pool_id, generation, done)
+                                                  : done();
+    });
+  });
+}
+
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, const Founding& founding,
                const std::function<void(Result<uint64_t>)>& done) {
   if (founding.shards > kMaxShards)

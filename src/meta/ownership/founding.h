@@ -26,6 +26,11 @@ struct Founding {
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, const Founding& founding,
                const std::function<void(Result<uint64_t>)>& done);
 
+// Halts the pool in a ledger that it has left, if that answers, and has it in an earlier generation. A server
+// that is given that ledger then needs no node to tell it so.
+void RetireLedger(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint32_t generation,
+                  const io::Callback& done);
+
 // A map with no members and no logs, which has the settings of `earlier` and a version no lower.
 wire::PoolMap FirstMapOf(uint64_t pool_id, const wire::Generation& generation, uint32_t shards,
                          const wire::PoolMap& earlier);

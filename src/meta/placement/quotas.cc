@@ -82,7 +82,28 @@ bool Quotas::CopiesMayAdd() const {
   return membership_.has_had_disks() && loop_.Now() < disks_mattered_ + kDisksMatterFor;
 }
 
+bool Quotas::InDoubt() const { return doubted_revision_ > membership_.map().settings().quotas_revision(); }
+
+// A quota is in no log, so only this shows that the ledger has lost one. This server may also just be behind.
+void Quotas::CheckRevision(const wire::NodeHeartbeat& heartbeat) {
+  const wire::PoolMap& map = membership_.map();
+  const uint64_t seen = heartbeat.quotas_revision();
+  if (seen <= map.settings().quotas_revision() || map.shards().empty() || membership_.halted() ||
+      heartbeat.generation().id() != map.generation().id() || std::exchange(checking_revision_, true))
+    return;
+  doubted_revision_ = seen;
+  membership_.AfterNextPoll(lifetime_.Guard([this, generation = map.generation().id()](bool read) {
+    checking_revision_ = false;
+    if (!read) return;
+    if (InDoubt() && !membership_.halted() && generation == membership_.map().generation().id())
+      membership_.HaltPool("a node knows of a later change of a quota than the ledger does");
+    doubted_revision_ = 0;
+    EnforceAll();
+  }));
+}
+
 void Quotas::NoteHeartbeat(const wire::NodeHeartbeat& heartbeat, bool copies_wait) {
+  CheckRevision(heartbeat);
   if (heartbeat.has_disks()) disk_reported_ = loop_.Now();
   const bool unsettled = copies_wait || !heartbeat.apart().empty() || !membership_.confirmed();
   const bool after_a_gap = loop_.Now() - kLease > std::exchange(last_heartbeat_, loop_.Now());
@@ -191,7 +212,7 @@ void Quotas::EnforceAll() {
 }
 
 void Quotas::Enforce(uint64_t mark, Account& account) {
-  if (!membership_.confirmed()) return;
+  if (!membership_.confirmed() || InDoubt()) return;
   Trim(mark, account);
   const uint64_t allowed = account.quota + account.cut;
   if (account.bytes <= allowed) return;

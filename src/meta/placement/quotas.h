@@ -77,6 +77,8 @@ class Quotas {
   };
 
   bool Enforces(std::string_view name_space) const;
+  void CheckRevision(const wire::NodeHeartbeat& heartbeat);
+  bool InDoubt() const;
   bool TellOtherServers(const Account& account);
   void Enforce(uint64_t mark, Account& account);
   void Trim(uint64_t mark, Account& account);
@@ -91,6 +93,9 @@ class Quotas {
   std::map<uint64_t, Account> accounts_;         // By mark.
   std::map<uint64_t, uint64_t> revisions_read_;  // By member.
   uint64_t last_census_ = 0;                     // Of any account.
+  // A node's, that was later than the map's. Nothing is evicted until a poll has shown which is right.
+  uint64_t doubted_revision_ = 0;
+  bool checking_revision_ = false;
   Time disks_mattered_ = loop_.Now();
   Time disk_reported_ = kLongAgo;
   Time last_heartbeat_ = kLongAgo;

@@ -67,25 +67,46 @@ wire::PoolMap NextMap(const Survey& survey, const wire::PoolMap& latest, const P
                                     : std::max(latest.generation().number(), proof.generation.number()) + 1);
   for (const wire::ServerRoll& server : survey.servers)
     generation.set_number(std::max(generation.number(), server.next_generation()));
-  generation.set_first_kept(std::max(latest.generation().first_kept(), proof.generation.first_kept()));
+  // Never a stock's, which may be of an earlier pool that had this id.
+  generation.set_first_kept(latest.generation().first_kept());
   wire::PoolMap next = FirstMapOf(survey.pool_id, generation, shards != 0 ? shards : guess.shards, latest);
   next.set_has_had_disks(latest.has_had_disks());
   next.mutable_admissions()->set_parent(proof.generation.id());
-  if (proof.last_mark) *next.mutable_admissions()->mutable_last_mark() = *proof.last_mark;
+  if (proof.last_mark) {
+    *next.mutable_admissions()->mutable_last_mark() = *proof.last_mark;
+    next.mutable_admissions()->mutable_last_mark()->clear_ledger();
+  }
   return next;
 }
 
-std::vector<Decision::Unproved> ListUnproved(const Survey& survey, const wire::Generation& generation,
-                                             const std::function<bool(const wire::Stock&)>& enters) {
-  std::vector<Decision::Unproved> unproved;
+using Stocks = std::vector<Decision::Unproved>;
+
+// Sorts the stocks that have replicas, and that do not enter the decision's generation.
+void ListTheRest(const Survey& survey, Decision& decision,
+                 const std::function<bool(const wire::Stock&)>& enters) {
   for (const auto& [address, roll, incarnation] : survey.nodes) {
     for (const wire::Stock* stock : StocksOf(roll)) {
-      if (stock->replicas() > 0 && stock->generation().number() >= generation.first_kept() && !enters(*stock))
-        unproved.push_back({address, *stock});
+      if (stock->replicas() == 0) continue;
+      if (stock->generation().number() < decision.map.generation().first_kept()) {
+        decision.replaced.push_back({address, *stock});
+      } else if (!enters(*stock)) {
+        decision.unproved.push_back({address, *stock});
+      }
     }
   }
-  std::ranges::stable_sort(unproved, {}, &Decision::Unproved::node);
-  return unproved;
+  for (Stocks* stocks : {&decision.unproved, &decision.replaced})
+    std::ranges::stable_sort(*stocks, {}, &Decision::Unproved::node);
+}
+
+std::string ExplainStocks(const char* heading, const Stocks& stocks) {
+  std::string text = stocks.empty() ? "" : heading;
+  for (size_t i = 0; i < std::min(stocks.size(), kMostListed); ++i) {
+    const auto& [node, stock] = stocks[i];
+    text += fmt::format("  {}: {} replicas{}{}\n", node, stock.replicas(),
+                        stock.drive().empty() ? "" : " on ", stock.drive());
+  }
+  if (stocks.size() > kMostListed) text += fmt::format("  and {} more\n", stocks.size() - kMostListed);
+  return text;
 }
 
 std::string ExplainProof(const Survey& survey, const Decision& decision) {
@@ -110,7 +131,9 @@ std::string ExplainProof(const Survey& survey, const Decision& decision) {
   for (const wire::ServerRoll& server : survey.servers)
     down.insert(server.nodes_down().begin(), server.nodes_down().end());
   for (const RolledNode& node : survey.nodes) down.erase(node.address);
-  if (proof.needs_operators_word && !down.empty())
+  if (proof.witness_missing)
+    text += "A meta server has served with nodes that are missing, and that know more than these.\n";
+  if ((proof.needs_operators_word || proof.witness_missing) && !down.empty())
     text += fmt::format("These other nodes have been up, and are down: {}.\n", fmt::join(down, ", "));
   if (proof.members_missing > 0) {
     text +=
@@ -149,7 +172,7 @@ Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess) 
       }
       decision.map = *stored.map;
       const wire::Generation& generation = stored.map->generation();
-      decision.unproved = ListUnproved(survey, generation, [&](const wire::Stock& stock) {
+      ListTheRest(survey, decision, [&](const wire::Stock& stock) {
         return stock.generation().id() == generation.id() && !stock.doubted();
       });
       return decision;
@@ -158,11 +181,12 @@ Result<Decision> Decide(const Survey& survey, bool operators_word, Guess guess) 
 
   if (Status servers = CheckServers(survey); !servers.ok()) return servers;
   const wire::PoolMap latest = LatestMap(survey, stored);
-  decision.proof = Prove(survey.nodes, latest.generation().number(), operators_word);
+  const uint64_t counted =
+      std::ranges::max_element(survey.servers, {}, &wire::ServerRoll::counted)->counted();
+  decision.proof = Prove(survey.nodes, latest.generation().number(), operators_word, counted);
   decision.map = NextMap(survey, latest, decision.proof, guess);
-  decision.unproved = ListUnproved(survey, decision.map.generation(), [&](const wire::Stock& stock) {
-    return decision.proof.proved.contains(stock.name());
-  });
+  ListTheRest(survey, decision,
+              [&](const wire::Stock& stock) { return decision.proof.proved.contains(stock.name()); });
   return decision;
 }
 
@@ -170,16 +194,10 @@ std::string Explain(const Survey& survey, const Decision& decision) {
   std::string text = decision.why_halted.empty()
                          ? fmt::format("The ledger of the pool {:016x} is sound.\n", survey.pool_id)
                          : ExplainProof(survey, decision);
-  if (decision.unproved.empty()) return text;
-  text += "Nothing proves that these have missed no remove:\n";
-  for (size_t i = 0; i < std::min(decision.unproved.size(), kMostListed); ++i) {
-    const auto& [node, stock] = decision.unproved[i];
-    text += fmt::format("  {}: {} replicas{}{}\n", node, stock.replicas(),
-                        stock.drive().empty() ? "" : " on ", stock.drive());
-  }
-  if (decision.unproved.size() > kMostListed)
-    text += fmt::format("  and {} more\n", decision.unproved.size() - kMostListed);
-  return text;
+  return text +
+         ExplainStocks("These are from before `rangewell init --replace`, and will be destroyed:\n",
+                       decision.replaced) +
+         ExplainStocks("Nothing proves that these have missed no remove:\n", decision.unproved);
 }
 
 }  // namespace rangewell::meta

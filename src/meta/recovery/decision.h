@@ -21,6 +21,7 @@ struct Decision {
   wire::PoolMap map;
   Proof proof;
   std::vector<Unproved> unproved;  // Those that have replicas.
+  std::vector<Unproved> replaced;  // Likewise. They are emptied with no further order.
 };
 
 // What the next generation is given if nobody who answers remembers the pool.

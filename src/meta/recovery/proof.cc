@@ -80,7 +80,7 @@ std::vector<const wire::Stock*> StocksOf(const wire::NodeRoll& roll) {
   return stocks;
 }
 
-Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool operators_word) {
+Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool operators_word, uint64_t counted) {
   Proof proof;
   for (const RolledNode& node : nodes) {
     for (const wire::Stock* stock : StocksOf(node.roll)) {
@@ -108,7 +108,9 @@ Proof Prove(std::span<const RolledNode> nodes, uint32_t latest_known, bool opera
   if (proof.two_histories) return proof;
 
   const bool leased = std::ranges::any_of(rolls, [](const RolledNode* node) { return node->roll.leased(); });
-  operators_word &= rolls.size() == nodes.size() && std::ranges::all_of(rolls, KnowsItsPast);
+  proof.witness_missing = !leased && proof.members_missing == 0 && counted > latest.position().index();
+  operators_word &=
+      !proof.witness_missing && rolls.size() == nodes.size() && std::ranges::all_of(rolls, KnowsItsPast);
   if (latest.members() > 0 && proof.members_missing == 0 && (leased || operators_word)) {
     proof.last_mark = latest;
     proof.needs_operators_word = !leased;

@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "meta/ownership/founding.h"
 #include "meta/ownership/stored_map.h"
+#include "wire/figures.h"
 
 namespace rangewell::meta {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kTimeout = 2s;
 constexpr Duration kKnockHeardWithin = 5s;
 constexpr int kAttemptsToWrite = 8;
+constexpr size_t kMaxOldLedgers = 8;
 
 Status TakesNoWrites() {
   return {Code::kUnavailable, "the ledger takes no writes: check it, and run `rangewell recover` again"};
@@ -46,6 +48,7 @@ void Recovery::Plan(const std::function<void(Result<RecoveryPlan>)>& done) {
   guess_ = {static_cast<uint32_t>(std::max(loop_.UnixTime() / 1min, int64_t{1})), options_.shards};
   planned_.reset();
   ordered_.clear();
+  old_ledgers_.clear();
   auto surveyed = [this, done](const Result<Survey>& survey) {
     if (!survey.ok()) return done(survey.status());
     servers_.mute = survey->mute;
@@ -95,6 +98,13 @@ Result<RecoveryPlan> Recovery::MakePlan(const Survey& survey) {
         "The leases have run out, so go on only if no other nodes have served since these last did, or "
         "have even been up for a moment, and the pool has not been emptied. If you cannot be sure, add "
         "--leases-only.\n";
+  for (const RolledNode& node : survey.nodes) {
+    const std::string& old = node.roll.mark().ledger();
+    if (plan.halted && options_.open_ledger && !old.empty() && old != options_.ledger &&
+        old_ledgers_.size() < kMaxOldLedgers && old_ledgers_.insert(old).second)
+      plan.text += fmt::format("The pool's earlier ledger {} will be retired, if it can be reached.\n",
+                               wire::PrintableName(old));
+  }
   if (plan.halted)
     plan.text +=
         "A new log will begin. Puts and removes resume about 15 s later. No meta server may be given an "
@@ -144,20 +154,24 @@ void Recovery::AwaitKnock(const std::string& knock, Time until) {
 void Recovery::Fence() {
   surveyor_ = std::make_unique<Surveyor>(loop_, ledger_, servers_, [this](const Result<Survey>& survey) {
     const Status prepared = survey.ok() ? PrepareGeneration(*survey) : survey.status();
-    prepared.ok() ? Write(kAttemptsToWrite) : done_(prepared);
+    prepared.ok() ? RetireOldLedgers() : done_(prepared);
   });
 }
 
 // A stock that has lost its proof since the plan may get another from the next, but only until a map is
 // written.
 Result<Decision> Recovery::DecideAgain(const Survey& survey) const {
-  const Proof& planned = planned_->proof;  // NOLINT(bugprone-unchecked-optional-access): CarryOut has.
+  const Decision& shown = *planned_;  // NOLINT(bugprone-unchecked-optional-access): CarryOut has.
+  const Proof& planned = shown.proof;
   Result<Decision> decision = Decide(survey, planned.needs_operators_word, guess_);
   if (!decision.ok()) return decision;
   const auto was_proved = [&](const Decision::Unproved& each) {
     return planned.proved.contains(each.stock.name());
   };
   if (decision->why_halted.empty() || decision->map.generation().number() != servers_.fence ||
+      decision->map.generation().first_kept() != shown.map.generation().first_kept() ||
+      decision->map.shards_size() != shown.map.shards_size() ||
+      decision->map.settings().quotas_revision() != shown.map.settings().quotas_revision() ||
       !survey.refusing.empty() || std::ranges::any_of(decision->unproved, was_proved))
     return Status(Code::kUnavailable,
                   "the pool has changed since the plan was made: run `rangewell recover` again");
@@ -180,6 +194,16 @@ void Recovery::Admit(wire::Admissions& admissions, const std::set<uint64_t>& pro
   AddNames(*(options_.unproved == RecoveryOptions::kKeep ? admissions.mutable_kept()
                                                          : admissions.mutable_dropped()),
            ordered_);
+}
+
+// It comes before the new map, since the nodes forget those ledgers as they enter its generation.
+void Recovery::RetireOldLedgers() {
+  old_ledger_.reset();
+  while (!old_ledger_ && !old_ledgers_.empty())
+    old_ledger_ = options_.open_ledger(old_ledgers_.extract(old_ledgers_.begin()).value());
+  if (!old_ledger_) return Write(kAttemptsToWrite);
+  RetireLedger(loop_, *old_ledger_, servers_.pool_id, servers_.fence,
+               lifetime_.Guard([this] { timer_->Set(loop_.Now(), [this] { RetireOldLedgers(); }); }));
 }
 
 void Recovery::Write(int attempts_left) {

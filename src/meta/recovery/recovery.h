@@ -26,6 +26,10 @@ struct RecoveryOptions {
   // The operator cannot say that no other nodes have served, so only a running lease proves anything.
   bool leases_only = false;
   uint32_t shards = kDefaultShards;  // If nobody remembers the pool.
+  // The address of the ledger that it is given, and a way to any other in which the nodes last served. That
+  // gives null for an address that it cannot use.
+  std::string ledger = {};
+  std::function<std::unique_ptr<ledger::Ledger>(const std::string&)> open_ledger = {};
 };
 
 struct RecoveryPlan {
@@ -57,6 +61,7 @@ class Recovery {
   Result<Decision> DecideAgain(const Survey& survey) const;
   Status PrepareGeneration(const Survey& survey);
   void Admit(wire::Admissions& admissions, const std::set<uint64_t>& proved) const;
+  void RetireOldLedgers();
   void Write(int attempts_left);
 
   io::Loop& loop_;
@@ -72,8 +77,10 @@ class Recovery {
   Guess guess_;
   std::optional<Decision> planned_;
   std::set<uint64_t> ordered_;  // The names of stocks.
+  std::set<std::string> old_ledgers_;
 
-  std::optional<wire::PoolMap> next_;  // The first map of the generation that is to begin.
+  std::unique_ptr<ledger::Ledger> old_ledger_;  // The one that is being retired.
+  std::optional<wire::PoolMap> next_;           // The first map of the generation that is to begin.
   Lifetime lifetime_;
 };
 

@@ -365,6 +365,8 @@ void OwnerLinks::FollowGeneration(Link& link) {
     shards_.Enter(saved, loop_.Now());
   }
   spdlog::info("entering the pool's generation {}", server.generation().number());
+  // The operator has settled the new generation's quotas, whatever this node knew.
+  if (pool_.generation().id() != server.generation().id()) quotas_.clear_quotas_revision();
   *pool_.mutable_generation() = server.generation();
   traffic_.stays_out = doubted_ = false;
   if (disk_labels_) disk_labels_->EnterWithMemory(pool_.generation(), entry);

@@ -9,6 +9,7 @@ std::string EncodeLabelControl(kept::Control control) {
   if (control.has_mark()) {
     control.mutable_mark()->clear_history();
     control.mutable_mark()->clear_has_this_node();
+    control.mutable_mark()->clear_ledger();
   }
   control.clear_stay();
   control.clear_leased_under();

@@ -26,6 +26,7 @@ class MovedLedger : public LostLedger {
     StopMetas();
     LedgerService& old = Copy();
     std::swap(old.id, sim->ledger().id);
+    std::swap(old.address, sim->ledger().address);
     sim->ledger().tampered = true;
     ++moves_;
     Attend();
@@ -55,6 +56,25 @@ class MovedLedger : public LostLedger {
                                                     sim->nodes()[0].node->traffic().incarnation);
         },
         span);
+  }
+
+  // The other nodes are away meanwhile.
+  bool ANewNodeRevivesTheOldFile(bool recovery_reaches_it) {
+    Begin({.metas = 1});
+    LedgerService& old = Move();
+    sim->on_call().old_ledger = recovery_reaches_it ? &old : nullptr;
+    StartOn(0, nullptr);
+    UntilRecovered();
+    EXPECT_TRUE(Put("k").yes);
+    StopMetas();
+    for (Program& node : sim->nodes()) sim->Pause(node);
+    StartOn(0, &old);
+    Program& fresh = sim->AddNode();
+    sim->RunFor(15s);
+    const meta::Membership& membership = sim->metas()[0].meta->membership();
+    const bool revived = membership.confirmed() && !membership.unproven();
+    sim->Kill(fresh);
+    return revived;
   }
 
   // Every answer goes through the checks.
@@ -193,20 +213,14 @@ TEST_P(MovedLedger, APoolThatHasCrashedIsServingOnlyOnceItCanSayMiss) {
   EXPECT_CODE(Read("never put"), kMiss);
 }
 
+TEST_P(MovedLedger, ARecoveryRetiresTheOldFileSoThatNoNewNodeRevivesIt) {
+  EXPECT_FALSE(ANewNodeRevivesTheOldFile(/*recovery_reaches_it=*/true));
+  EXPECT_NE(sim->metas()[0].meta->membership().WhyHalted().find("has moved the pool"), std::string::npos);
+}
+
 // A known issue. The old file is as it was, and its server hears no node that knows of the move.
-TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
-  Begin({.metas = 1});
-  LedgerService& old = Move();
-  StartOn(0, nullptr);
-  UntilRecovered();
-  ASSERT_TRUE(Put("k").yes);
-  StopMetas();
-  for (Program& node : sim->nodes()) sim->Pause(node);
-  StartOn(0, &old);
-  Program& fresh = sim->AddNode();
-  sim->RunFor(15s);
-  KNOWN_ISSUE(sim->metas()[0].meta->membership().unproven());
-  sim->Kill(fresh);
+TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheRecoveryCouldNotReachIt) {
+  KNOWN_ISSUE(!ANewNodeRevivesTheOldFile(/*recovery_reaches_it=*/false));
 }
 
 TEST_P(MovedLedger, APauseSendsNoNodeToAServerOnTheOldFile) {

@@ -524,7 +524,7 @@ TEST_P(Unproved, AFullRollProvesNothingWithoutTheOperatorsWord) {
 }
 
 // It was up for a moment, and stored and served nothing. The others' marks are as if it had never come.
-TEST_P(Unproved, TheOperatorIsAskedAboutAWitnessThatNeverServed) {
+TEST_P(Unproved, AServerThatKnowsOfAWitnessThatNeverServedOverrulesTheOperator) {
   Begin({.metas = 1, .shards = 1});
   PutOnASleeper();
   for (Program& node : sim->nodes()) {
@@ -539,23 +539,11 @@ TEST_P(Unproved, TheOperatorIsAskedAboutAWitnessThatNeverServed) {
   Until([&] { return Halted(); });
   sim->RunFor(5s);
 
-  Program& tool = sim->StartTool();
-  tool.recovery =
-      std::make_unique<meta::Recovery>(*tool.loops[0], *tool.ledger,
-                                       meta::RecoveryOptions{.pool_id = Pool::kId,
-                                                             .servers = {sim->metas()[0].address},
-                                                             .credentials = sim->CredentialsOf(tool)});
-  std::optional<meta::RecoveryPlan> plan;
-  tool.recovery->Plan(
-      [&](const Result<meta::RecoveryPlan>& made) { plan = made.ok() ? *made : meta::RecoveryPlan(); });
-  Until([&] { return plan.has_value(); });
-  sim->Kill(tool);
-  const meta::RecoveryPlan shown = plan.value_or(meta::RecoveryPlan());
-  EXPECT_TRUE(shown.needs_operators_word) << shown.text;
-  EXPECT_TRUE(shown.text.find("even been up for a moment") != std::string::npos) << shown.text;
+  const meta::RecoveryPlan shown = ExpectAnOrderIsNeeded();
+  EXPECT_EQ(shown.unproved.size(), 4U);
   EXPECT_TRUE(shown.text.find(newcomer.address) != std::string::npos) << shown.text;
 
-  const auto dropped = sim->Recover(meta::RecoveryOptions::kDrop, {}, /*operators_word=*/false);
+  const auto dropped = sim->Recover(meta::RecoveryOptions::kDrop);
   EXPECT_TRUE(dropped.ok() && dropped->unproved.size() == 4);
   sim->RunFor(20s);
   EXPECT_CODE(Read("k", 0, 30s), kMiss);

@@ -250,6 +250,24 @@ TEST_P(Story, ARestoreUndoesNoQuota) {
   }
 }
 
+// No log has had an entry since, and no server remembers anything.
+TEST_P(Story, NorDoesASnapshotOfTheLedgerAndEveryServer) {
+  Begin();
+  ASSERT_TRUE(SetQuota(*sim, 0, 2 * kSize).ok());
+  sim->RunFor(3s);
+  const LedgerService::Contents snapshot = sim->ledger().contents();
+  ASSERT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
+  for (int i = 0; i < 5; ++i) EXPECT_CODE(Put(std::to_string(i)), kOk);
+  sim->RunFor(2s);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger(snapshot);
+  RestartMetas();
+  Recover();
+  sim->RunFor(30s);
+  EXPECT_EQ(meta::QuotaOf(sim->Map(), kNamespace), 0U);
+  EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
+}
+
 TEST_P(Story, EveryServerKnowsAQuotaByTheTimeThatItIsAcknowledged) {
   Begin({.metas = 3});
   for (uint64_t quota = 12 * kSize; quota > 0; quota -= kSize) {
