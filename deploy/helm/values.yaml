@@ -52,6 +52,7 @@ etcd:
   storage: 8Gi
   storageClass: "" # The cluster's default. It should be SSDs.
   clusterState: new # "existing" while you replace a member.
+  clusterToken: "" # Give it a new value whenever etcd is to start empty again.
   resources: {requests: {cpu: 1, memory: 1Gi}}
   nodeSelector: {}
   tolerations: []

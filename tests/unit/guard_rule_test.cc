@@ -7,8 +7,8 @@ namespace {
 
 constexpr Sighting kSilent{Sighting::kSilent};
 constexpr Sighting kRunning{Sighting::kRunning};
-constexpr Sighting kCurrent{Sighting::kCurrent};
 constexpr Position kOwn{5, 100};
+constexpr Sighting kCurrent{Sighting::kCurrent, kOwn};
 
 Sighting HeldBack(uint64_t term, uint64_t index, bool wins_ties = false) {
   return {Sighting::kHeldBack, {term, index}, wins_ties};
@@ -19,6 +19,13 @@ TEST(GuardRule, AMajorityThatHasEverythingLetsAMemberStart) {
   EXPECT_TRUE(MayStart(kOwn, {kCurrent, kCurrent, kCurrent, kSilent}));
   EXPECT_FALSE(MayStart(kOwn, {kCurrent, kRunning}));
   EXPECT_FALSE(MayStart(kOwn, {kRunning, kRunning}));
+}
+
+TEST(GuardRule, ALogThatIsAheadOfAServingMajorityIsOfAnotherCluster) {
+  EXPECT_FALSE(MayStart({6, 1}, {kCurrent, kCurrent}));
+  EXPECT_FALSE(MayStart({5, 101}, {kCurrent, kCurrent}));
+  EXPECT_TRUE(MayStart({5, 101}, {kCurrent, {Sighting::kCurrent, {5, 101}}}));
+  EXPECT_TRUE(MayStart({4, 900}, {kCurrent, kCurrent}));  // A leader's last entries, which nobody took.
 }
 
 TEST(GuardRule, ASilentMemberMayHaveTheOnlyCopyOfAWrite) {

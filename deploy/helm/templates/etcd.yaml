@@ -39,6 +39,9 @@ metadata:
   name: {{ $name }}
 data:
   ETCD_INITIAL_CLUSTER_STATE: {{ .Values.etcd.clusterState }}
+  {{- with .Values.etcd.clusterToken }}
+  ETCD_INITIAL_CLUSTER_TOKEN: {{ quote . }}
+  {{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet

@@ -56,6 +56,12 @@ Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings sett
     }
     if (Clock::now() < complain_at) continue;
     complain_at = Clock::now() + kComplainEvery;
+    if (others && IsAheadOfThoseThatServe(own, *others)) {
+      spdlog::error(
+          "etcd is held back, since its log is ahead of the members that serve: this disk is from before the "
+          "cluster was last started empty, or restored. Replace this member, with an empty disk");
+      continue;
+    }
     spdlog::warn(
         "etcd is held back until a majority serves without it, or every member is up. Not heard from: [{}]. "
         "Up, but not known to serve at a client URL that can be reached from here, or at --http-urls: [{}]. "

@@ -1,5 +1,6 @@
 #include "ledger/guard/survey.h"
 
+#include <array>
 #include <boost/asio/co_spawn.hpp>
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -103,13 +104,19 @@ asio::awaitable<void> Survey::Look(Other& other) {
 
 asio::awaitable<void> Survey::Read(Other& other) {
   if (other.sighting.state != Sighting::kRunning) co_return;
-  const ledger::etcd::Request probe = ledger::etcd::ProbeRequest();
+  const std::array requests = {ledger::etcd::ProbeRequest(), ledger::etcd::StatusRequest()};
   for (const std::string& url : other.client_urls) {
-    const std::optional<Answer> read = co_await Ask(url, settings_.client_tls, probe.path, probe.body);
-    // From here, its URL may lead to some other etcd.
-    const auto reply = read && read->ok ? ledger::etcd::ParseReply(read->body) : std::nullopt;
-    if (!reply || reply->member != other.id) continue;
+    std::vector<ledger::etcd::Reply> replies;
+    for (const ledger::etcd::Request& request : requests) {
+      const std::optional<Answer> read = co_await Ask(url, settings_.client_tls, request.path, request.body);
+      // From here, its URL may lead to some other etcd.
+      auto reply = read && read->ok ? ledger::etcd::ParseReply(read->body) : std::nullopt;
+      if (!reply || reply->member != other.id) break;
+      replies.push_back(std::move(*reply));
+    }
+    if (replies.size() < requests.size()) continue;
     other.sighting.state = Sighting::kCurrent;
+    other.sighting.log = {replies.front().term, replies.back().log_entries};
     voters_ = other.voters;  // Members may have been replaced since --initial-cluster was written.
     co_return;
   }
