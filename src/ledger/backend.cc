@@ -18,7 +18,7 @@ class LoopLedger final : public Ledger {
   }
 
   void Read(Scan scan, Duration timeout, std::function<void(std::optional<Page>)> done) override {
-    if (auto answer = Admit(scan.urgent, timeout, std::move(done))) {
+    if (auto answer = Admit(scan.urgent, backend_->CallsFor(scan) * timeout, std::move(done))) {
       backend_->Read(std::move(scan), std::chrono::steady_clock::now() + timeout, std::move(answer));
     }
   }

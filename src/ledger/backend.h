@@ -21,6 +21,8 @@ class Backend {
   virtual void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) = 0;
   virtual void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) = 0;
   virtual Space space() const = 0;
+  // The most that it makes in a row for that. Each may take as long as is left until the deadline.
+  virtual int CallsFor(const Scan&) const { return 1; }
 };
 
 // Past this many unfinished calls of one urgency, further ones get no answer, at once.

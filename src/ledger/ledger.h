@@ -107,7 +107,8 @@ class Ledger {
  public:
   virtual ~Ledger() = default;
   virtual void Apply(Transaction transaction, Duration timeout, std::function<void(Commit)> done) = 0;
-  // Gives no page if the ledger did not answer.
+  // Gives no page if the ledger did not answer. The identity takes etcd up to three calls, and `timeout` is
+  // for each.
   virtual void Read(Scan scan, Duration timeout, std::function<void(std::optional<Page>)> done) = 0;
   // As it was a moment ago.
   virtual Space space() const = 0;

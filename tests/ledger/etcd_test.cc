@@ -146,15 +146,16 @@ TEST(EtcdLedger, AQuotaThatCouldNotBeReadIsAskedForAgainAtOnce) {
 // Plays a member with a quota of 100 bytes, of which so many stay in use.
 class MemberOfSize {
  public:
-  explicit MemberOfSize(int in_use, std::string more_metrics = "")
-      : thread_([=, this] { Serve(in_use, more_metrics); }) {}
+  explicit MemberOfSize(int in_use, std::string more_metrics = "", Duration delay = 0s)
+      : thread_([=, this] { Serve(in_use, more_metrics, delay); }) {}
   ~MemberOfSize() { shutdown(acceptor_.native_handle(), SHUT_RDWR); }
 
   std::string address() const { return "127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port()); }
 
  private:
-  void Serve(int in_use, const std::string& more_metrics) {
+  void Serve(int in_use, const std::string& more_metrics, Duration delay) {
     namespace http = boost::beast::http;
+    std::vector<std::jthread> answers;
     for (boost::beast::error_code closed, ignored;;) {
       boost::asio::ip::tcp::socket socket = acceptor_.accept(closed);
       if (closed) return;
@@ -166,7 +167,11 @@ class MemberOfSize {
                         std::to_string(in_use) + R"("})";
       if (request.target() == "/metrics")
         response.body() = "\netcd_server_quota_backend_bytes 100\n" + more_metrics;
-      http::write(socket, response, ignored);
+      answers.emplace_back([socket = std::move(socket), response, delay]() mutable {
+        std::this_thread::sleep_for(delay);
+        boost::beast::error_code gone;
+        http::write(socket, response, gone);
+      });
     }
   }
 
@@ -174,6 +179,13 @@ class MemberOfSize {
   boost::asio::ip::tcp::acceptor acceptor_{context_, {boost::asio::ip::address_v4::loopback(), 0}};
   std::jthread thread_;
 };
+
+TEST(EtcdLedger, EachCallThatTheIdentityTakesHasTheWholeTimeout) {
+  const MemberOfSize slow(10, "", /*delay=*/600ms);
+  BlockingLedger ledger("etcd:" + slow.address());
+  const Scan poll{.begin = "a", .end = "z", .urgent = true, .with_identity = true};
+  EXPECT_TRUE(Eventually([&] { return ledger.Read(poll, 1s).has_value(); }));
+}
 
 // As when a snapshot of that member has stalled, and it can reuse no page.
 TEST(EtcdLedger, WhatOnlyOneMemberCannotFreeIsNotIncompressible) {

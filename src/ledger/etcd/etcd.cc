@@ -46,6 +46,9 @@ class Etcd final : public Backend {
   }
 
   Space space() const override { return space_.space(); }
+  int CallsFor(const Scan& scan) const override {
+    return scan.with_identity ? etcd::Identifier::kMaxCalls : 1;
+  }
 
  private:
   struct IoThread {

@@ -8,9 +8,11 @@ int64_t Lead(uint64_t entries, uint64_t revision) { return static_cast<int64_t>(
 }  // namespace
 
 boost::asio::awaitable<std::optional<Reply>> Identifier::Read(Request scan, Deadline deadline) {
+  using Clock = Deadline::clock;
+  const Duration each = deadline - Clock::now();
   std::optional<Reply> reply = co_await cluster_.Call(std::move(scan), deadline);
   if (!reply) co_return std::nullopt;
-  const std::optional<Reply> status = co_await cluster_.Call(StatusRequest(), deadline);
+  const std::optional<Reply> status = co_await cluster_.Call(StatusRequest(), Clock::now() + each);
   // Another member may have answered, and one that lags has the lead of an earlier time.
   if (!status || status->cluster != reply->cluster || status->page.revision < reply->page.revision)
     co_return std::nullopt;
@@ -19,7 +21,7 @@ boost::asio::awaitable<std::optional<Reply>> Identifier::Read(Request scan, Dead
 
   if (!known_ || known_->id != status->cluster || known_->lead > most) {
     // A revision that is read afterwards counts every write among the entries.
-    const std::optional<Reply> later = co_await cluster_.Call(ProbeRequest(), deadline);
+    const std::optional<Reply> later = co_await cluster_.Call(ProbeRequest(), Clock::now() + each);
     if (!later || later->cluster != status->cluster) co_return std::nullopt;
     known_ = {status->cluster, Lead(status->applied_entries, later->page.revision)};
   }

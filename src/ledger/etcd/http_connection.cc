@@ -34,6 +34,8 @@ asio::awaitable<void> HttpConnection::Connect(const std::vector<Protocol::endpoi
 
 asio::awaitable<void> HttpConnection::BeginTls(io::TlsContext::Ptr context, const std::string& host) {
   tls_.emplace(stream_, SSL_new(context->native()));
+  SSL_set_min_proto_version(tls_->native_handle(), TLS1_2_VERSION);  // etcd 3.5.0 to 3.5.7 have no later one.
+  SSL_set_cipher_list(tls_->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
   io::ExpectHost(tls_->native_handle(), host);
   co_await tls_->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
 }
