@@ -8,13 +8,13 @@
 
 **Fix.** It waits 13 s: 2 s for which a server may go on granting leases, and 11 s for those to end. It also refuses a ledger with no pool, and keeps the number of shards, which ends the first two leads below.
 
-**Still open.** Servers that are all cut off from the ledger, while the command is not, go on renewing leases by polls. They stop when one reaches it.
+That left servers that are cut off from the ledger, and renew leases by polls: see [replace-beside-a-cut-off-server.md](replace-beside-a-cut-off-server.md).
 
 **Test.** `test_no_old_object_is_read_once_init_has_replaced_the_pool`, which was expected to fail.
 
 ## Three leads that break no document
 
-The last still happens, and has no test.
+The last is in [serving-without-puts.md](serving-without-puts.md).
 
 | Lead | What the documents say |
 | --- | --- |

@@ -1,6 +1,6 @@
 // `rangewell init` and `rangewell pool-id`.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -8,6 +8,7 @@
 
 #include "base/pool_address.h"
 #include "cli/commands.h"
+#include "cli/lease_renewers.h"
 #include "cli/ledger_session.h"
 #include "cli/pool_id.h"
 #include "cli/remark.h"
@@ -21,6 +22,16 @@ constexpr Duration kOldLeasesEnd = kTakeoverWait + kLeaseWait;
 Status CannotNote(const std::string& secret_file, const std::string& id) {
   return {Code::kInvalid, fmt::format("cannot write to {}: add the line `pool {}` to it, and run this again",
                                       secret_file, id)};
+}
+
+Status AwaitRenewers(LedgerSession& session, const Addresses& servers, double timeout, const char* outcome) {
+  const Addresses unknown = AwaitInTouchOrStopped(session, servers, ForAtMost(timeout));
+  if (unknown.empty()) return {};
+  return {
+      Code::kUnavailable,
+      fmt::format("{}. The meta servers {} do not reach the ledger, and if they run, they may keep the old "
+                  "objects readable. Mend that or stop them. If a host is gone, start another meta server",
+                  outcome, fmt::join(unknown, ", "))};
 }
 
 }  // namespace
@@ -38,6 +49,12 @@ Status Init(const InitOptions& options) {
 
   const auto session = LedgerSession::Open(options.ledger, options.tls);
   if (!session.ok()) return session.status();
+  const Result<Addresses> renewers =
+      options.replace ? FindLeaseRenewers(**session, ForAtMost(options.timeout)) : Addresses();
+  if (!renewers.ok()) return renewers.status();
+  if (Status status = AwaitRenewers(**session, *renewers, options.timeout, "nothing was changed");
+      !status.ok())
+    return status;
   const Result<uint64_t> founded = (*session)->Found({.pool_id = *named,
                                                       .shards = options.shards,
                                                       .replace = options.replace,
@@ -47,6 +64,9 @@ Status Init(const InitOptions& options) {
   const std::string id = FormatPoolId(*founded);
 
   if (options.replace) {
+    if (Status status = AwaitRenewers(**session, *renewers, options.timeout, "only the ledger was emptied");
+        !status.ok())
+      return status;
     Remark("Waiting {:.0f} s, until no lease on the old objects is left\n", Seconds(kOldLeasesEnd));
     std::this_thread::sleep_for(kOldLeasesEnd);
   } else if (notes_id) {

@@ -195,12 +195,20 @@ def test_no_old_object_is_read_once_init_has_replaced_the_pool(start_pool: Start
     objects = fill(cluster, count=1)
     with cluster.connect() as pool:
         assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]  # It is now cached.
-        cluster.pause(META)  # So only the end of its lease stops the node.
+        cluster.pause(META)  # To the command, it may as well be renewing leases beyond a partition.
+        result = cluster.run("init", "--replace", "--timeout=2", *cluster.ledger_flags())
+        assert result.returncode == 3 and b"nothing was changed" in result.stderr, result.stderr
+        assert cluster.processes[META]["listen"] in result.stderr.decode()
+        cluster.resume(META)
+        assert_readable_again(cluster, objects)
+        assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]
+
+        cluster.kill(META)  # So only the end of its lease stops the node.
         result = cluster.run("init", "--replace", f"--timeout={PATIENCE}", *cluster.ledger_flags())
         assert (result.returncode, result.stdout.decode().strip()) == (DONE, cluster.id), result.stderr
         with pytest.raises((rangewell.Miss, *TRANSIENT)):
             pool.read("k0", timeout=1)
-        cluster.resume(META)
+        cluster.restart(META)
         await_miss(pool, "k0")
     await_puts(cluster, "k0")
     assert_readable(cluster, {"k0": b"data"})
