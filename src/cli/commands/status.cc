@@ -13,6 +13,7 @@
 #include "cli/connect.h"
 #include "cli/settings/units.h"
 #include "cli/stop_signals.h"
+#include "wire/domains.h"
 #include "wire/fields.h"
 #include "wire/figures.h"
 
@@ -113,7 +114,7 @@ std::string Format(PoolStatus pool) {
                      node.disk != 0 ? FormatSize(node.disk_used) + " of " + FormatSize(node.disk) : "-",
                      Kept(node)});
   }
-  const bool serving = pool.serving && std::ranges::any_of(pool.nodes, &NodeStatus::up);
+  const bool serving = pool.serving && wire::DomainsThatTakePuts(pool) >= pool.replicas;
   return fmt::format("Pool {}: {}, {} shards, {} replicas by default\n", pool.pool_id,
                      serving        ? "serving"
                      : !pool.halted ? "not fully serving"

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "wire/domains.h"
 #include "wire/figures.h"
 #include "wire/pool_map.h"
 
@@ -176,8 +177,17 @@ PoolStatus DescribeOperation::Combine() const {
   for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
   status.awaited.assign(awaited.begin(), awaited.end());
   status.halted = !halted.empty();
+  const size_t domains = wire::DomainsThatTakePuts(status);
+  if (!status.halted && domains < status.replicas) {
+    status.advice.insert(
+        status.advice.begin(),
+        fmt::format("Puts fail unless they ask for fewer replicas: the default of {} needs as "
+                    "many failure domains, and the nodes that take puts are in {}.",
+                    status.replicas, domains));
+  }
   if (status.halted) status.advice.insert(status.advice.begin(), "A meta server says that " + halted + ".");
-  status.serving = !status.halted && Balanced(map_) && served == status.shards &&
+  const bool has_nodes = std::ranges::any_of(status.nodes, &NodeStatus::up);
+  status.serving = !status.halted && has_nodes && Balanced(map_) && served == status.shards &&
                    views_of_nodes_up.size() == 1 && awaited.empty();
   return status;
 }
