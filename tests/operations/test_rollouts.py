@@ -278,3 +278,17 @@ def test_a_rollout_neither_ends_a_drain_nor_waits_for_it(cluster: Cluster) -> No
     cluster.api.install("--set=image.tag=old")  # It is now up to date, and still unready.
     cluster.run_until(lambda: cluster.running("custodian", "old") == 5 and cluster.done.exists())
     assert cluster.running("node", "old") == 4
+
+
+def test_a_rollout_takes_no_node_that_could_not_keep_its_objects(cluster: Cluster) -> None:
+    cluster.api.install("--set=image.tag=new", "--set=node.port=7411")
+    cluster.run_until(lambda: cluster.said("node").startswith("wait until you drain"))
+    assert cluster.tags("node") == ["old"] * 5
+
+    cluster.failing = {"custodian"}
+    cluster.run_until(lambda: cluster.running("custodian", "old") + cluster.running("custodian", "new") == 0)
+    cluster.drained.add(HOSTS[2])
+    cluster.run_until(lambda: cluster.said("node") == f"wait for the custodian on {HOSTS[2]}")
+    cluster.failing = set()
+    cluster.run_until(lambda: cluster.tags("node") == ["old", "old", "new", "old", "old"])
+    assert not cluster.done.exists()

@@ -15,6 +15,9 @@ def role: .metadata.labels["app.kubernetes.io/component"];
 def host: .spec.nodeName
   // .spec.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms[0].matchFields[0].values[0] // "";
 def hosts: map({key: host, value: true}) | from_entries;
+# What a node's objects are tied to.
+def footing: [.containers[0] | (.ports[] | select(.name == "pool").containerPort), (.args[]? | select(startswith("--disk-size=")))]
+  + [.volumes[]?.hostPath.path // empty];
 def tolerates($taint): (.effect // $taint.effect) == $taint.effect and (.key // $taint.key) == $taint.key
   and (.operator == "Exists" or (.value // "") == ($taint.value // ""));
 # Kubernetes adds these to every DaemonSet's pods that use the host's network.
@@ -33,8 +36,11 @@ def daemon_tolerations: {key: "node.kubernetes.io/\(
 | ($all_pods | map(select(role == $role)
     | .dead = (host != "" and $live_hosts[host] == null)
     | .tainted = ($live_hosts[host] == "tainted" and .status.phase != "Pending")
-    # A restart would end the drain, and the node would take objects again just before it is stopped for good.
     | .drained = (.metadata.name | IN($drained[]?))
+    | .moves = ($role == "node" and .status.phase != "Pending" and .status.containerStatuses[0].state.waiting == null
+        and (.spec | footing) - ($template | footing) != [])
+    # A restart would end a drain, and the node would take objects again just before it is stopped for good.
+    | .spared = (.tainted or (.drained and (.moves | not)))
     | .stopping = (.metadata.deletionTimestamp != null)
     | .metadata.labels["controller-revision-hash"] as $hash
     | .revision = ($revisions | map(select(.metadata.name | endswith($hash)).revision) | max)
@@ -42,8 +48,9 @@ def daemon_tolerations: {key: "node.kubernetes.io/\(
   )) as $pods
 | ($pods | map(select(.dead | not))) as $live
 | ($live | map(select(.outdated and (.stopping | not)))) as $outdated
-| ($outdated | map(select(.tainted or .drained))) as $spared
-| ($outdated | map(select(.tainted or .drained | not))) as $due
+| ($outdated | map(select(.spared))) as $spared
+| ($outdated | map(select((.spared | not) and .moves and (.drained | not)))) as $to_drain
+| ($outdated | map(select((.spared | not) and (.drained or (.moves | not))))) as $due
 | ($due | map(select(.status.phase == "Pending"))) as $never_started
 # A custodian without a node shows a host that was tainted just as its node's pod was deleted. It has that node's objects.
 | ($pods | hosts) as $served
@@ -55,7 +62,7 @@ def daemon_tolerations: {key: "node.kubernetes.io/\(
 | (($workload.spec.replicas // 0) - ($pods | length)) as $missing
 # One that is unready goes first, since that costs the least, and of those one that a failed rollout has left.
 | ($due | max_by([(ready | not), .revision, .metadata.name])) as $next
-| ($custodians | map(select(.metadata.deletionTimestamp and host == ($next | host)))) as $leaving_custodians
+| ($custodians | map(select(ready and .metadata.deletionTimestamp == null)) | hosts) as $may_restart
 | ($pods | map(select(.metadata.name != $next.metadata.name))) as $others
 # After a rollback, pods that were there all along may be unready because of the one that it is to replace.
 | ($next | if . and (ready | not) then .metadata.creationTimestamp else "" end) as $since
@@ -67,15 +74,16 @@ def daemon_tolerations: {key: "node.kubernetes.io/\(
   # A custodian holds memory only while its node restarts.
   elif $role == "custodian" and ($nodes | startswith("done") | not) then "wait for the nodes"
   elif $under_way != [] then "wait for \($under_way | names)"
-  # Helm changes the custodians first, so one may have been taken just before the nodes' change was seen.
-  elif $leaving_custodians != [] then "wait for \($leaving_custodians | names)"
   elif $awaited_hosts != "" then "wait for a pod on \($awaited_hosts)"
   elif $stranded_hosts != "" then "wait for a pod on \($stranded_hosts): take the taint off, or tolerate it, or take the host's label off"
   elif $missing > 0 then "wait for \($missing) more to be created"
+  elif $due == [] and $to_drain != [] then "wait until you drain the node at \($to_drain[0].status.hostIP // ($to_drain[0] | host)), which would lose its objects with its new port or disks"
   elif $due == [] and $spared != [] then "done, but these stay outdated while they are drained or their hosts are tainted: \($spared | names)"
   elif $due == [] then "done"
   # The new pods may be what kills their hosts.
   elif ($live | length) * 2 <= ($pods | length) then "wait since half of the hosts are down"
+  # It may have been taken just before the nodes' change was seen.
+  elif $role == "node" and ($may_restart[$next | host] | not) then "wait for the custodian on \($next | host)"
   elif $role != "etcd" then $next | replace(empty)
   # A member's new pod needs a majority of the others. Kubernetes takes most of a minute to notice a dead host, so they are asked too.
   elif all($others[]; ready) then $next | replace($others[] | health)

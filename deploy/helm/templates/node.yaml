@@ -72,7 +72,6 @@ spec:
                   - |
                     # With a custodian there is nothing to move. When the host's label goes, the custodian goes too.
                     sleep 2
-                    rangewell custodian --check "$RANGEWELL_CUSTODIAN" && exit
                     drain() {
                       RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*') \
                         rangewell drain --timeout=600 "$RANGEWELL_LISTEN"
@@ -85,7 +84,7 @@ spec:
                       printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3
                       [ "$(grep -Ecx 'rangewell_node_(draining 1|replicas 0|incoming_replicas 0)' <&3)" = 3 ]
                     )
-                    until drain || stays_empty; do sleep 1; done
+                    until rangewell custodian --check "$RANGEWELL_CUSTODIAN" || drain || stays_empty; do sleep 1; done
           # Its port opens only after its drives, for which it waits up to 30 s.
           startupProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, periodSeconds: 1, failureThreshold: 300, terminationGracePeriodSeconds: 30}
           livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, terminationGracePeriodSeconds: 30}
