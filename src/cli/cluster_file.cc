@@ -51,26 +51,33 @@ Result<fs::path> PoolFolder(const std::string& dir) {
 
 fs::path ClusterFile(const fs::path& folder) { return folder / "cluster.json"; }
 
+fs::path PlanFile(const fs::path& folder) { return folder / "starting.json"; }
+
+Status WritePlan(const fs::path& folder, const Cluster& cluster) {
+  return launch::WritePrivateFile(PlanFile(folder), JsonText(cluster) + "\n");
+}
+
 Result<Cluster> ReadCluster(const fs::path& folder) {
-  std::ifstream file(ClusterFile(folder));
-  if (!file)
-    return Status(errno == ENOENT ? Code::kMiss : Code::kInvalid,
-                  "cannot read " + ClusterFile(folder).string());
+  std::error_code unknown;
+  const bool starting = fs::exists(PlanFile(folder), unknown) && !fs::exists(ClusterFile(folder), unknown);
+  const fs::path path = starting ? PlanFile(folder) : ClusterFile(folder);
+  std::ifstream file(path);
+  if (!file) return Status(errno == ENOENT ? Code::kMiss : Code::kInvalid, "cannot read " + path.string());
   try {
     return nlohmann::json::parse(file).get<Cluster>();
   } catch (const nlohmann::json::exception& error) {
-    return Status(Code::kInvalid, fmt::format("{} is not a file that `rangewell up` wrote: {}",
-                                              ClusterFile(folder).string(), error.what()));
+    return Status(Code::kInvalid,
+                  fmt::format("{} is not a file that `rangewell up` wrote: {}", path.string(), error.what()));
   }
 }
 
 Status WriteCluster(const fs::path& folder, const Cluster& cluster) {
-  const Status status = launch::WritePrivateFile(ClusterFile(folder), JsonText(cluster) + "\n");
+  Status status = launch::WritePrivateFile(ClusterFile(folder), JsonText(cluster) + "\n");
+  if (!status.ok()) return status;
   // Other users find an insecure pool's address here.
-  if (status.ok())
-    fs::permissions(ClusterFile(folder), fs::perms::group_read | fs::perms::others_read,
-                    fs::perm_options::add);
-  return status;
+  fs::permissions(ClusterFile(folder), fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  fs::remove(PlanFile(folder));
+  return {};
 }
 
 }  // namespace rangewell::cli

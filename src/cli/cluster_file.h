@@ -33,7 +33,11 @@ Result<std::filesystem::path> PoolFolder(const std::string& dir);
 
 std::filesystem::path ClusterFile(const std::filesystem::path& folder);
 
-// kMiss if there is no such file.
+// It stands in for the cluster file until the pool serves, in case `up` is killed before that.
+std::filesystem::path PlanFile(const std::filesystem::path& folder);
+Status WritePlan(const std::filesystem::path& folder, const Cluster& cluster);
+
+// kMiss if there is neither.
 Result<Cluster> ReadCluster(const std::filesystem::path& folder);
 
 // Readers see all of the file or none.

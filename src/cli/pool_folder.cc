@@ -104,6 +104,7 @@ void DeleteFiles(const fs::path& folder, const Cluster& cluster) {
   }
   fs::remove_all(LedgerFolder(folder));
   fs::remove_all(LedgerTlsFolder(folder));
+  fs::remove(PlanFile(folder));
   fs::remove(ClusterFile(folder));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <ctime>
 #include <initializer_list>
@@ -37,6 +38,15 @@ class StopSignals {
   int WaitFor(Duration limit) const {
     const timespec timeout{limit.count() / std::nano::den, limit.count() % std::nano::den};
     return std::max(sigtimedwait(&signals_, nullptr, &timeout), 0);
+  }
+
+  // Whether one that stops the process has come. It is left for the next wait.
+  bool IsPending() const {
+    sigset_t pending;
+    sigpending(&pending);
+    return std::ranges::any_of(std::array{SIGINT, SIGTERM, SIGHUP}, [&](int number) {
+      return sigismember(&pending, number) == 1 && sigismember(&signals_, number) == 1;
+    });
   }
 
  private:

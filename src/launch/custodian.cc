@@ -12,6 +12,7 @@
 #include <random>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -225,11 +226,21 @@ Status DepositWithCustodian(const std::string& name, const std::string& listen,
   return Tell(name, kDeposit + listen, deposit);
 }
 
-Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen) {
+Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen,
+                                                 const std::function<bool()>& stop) {
   std::vector<io::Descriptor> descriptors;
   const Result<io::Descriptor> custodian = Connect(DepositAddress(listen));
   if (custodian.status().code() == Code::kMiss) return descriptors;
   if (!custodian.ok()) return custodian.status();
+  const auto patient_until = Clock::now() + kPatience.tv_sec * 1s;
+  bool complained = false;
+  for (pollfd socket{custodian->number(), POLLIN}; poll(&socket, 1, kMillisecondsPerLook) <= 0;) {
+    if (Clock::now() < patient_until) continue;
+    if (stop()) return Status(Code::kUnavailable, "its custodian does not answer");
+    if (!std::exchange(complained, true))
+      spdlog::warn(
+          "waiting for the custodian that has this node's memory: resume it, or kill it to start empty");
+  }
   const Message answer = Receive(*custodian);
   if (!answer.text.starts_with(kParcel) || answer.descriptors.size() != 1)
     return Status(Code::kUnavailable, "its custodian does not answer");

@@ -42,8 +42,10 @@ Status FindCustodian(const std::string& name);
 Status DepositWithCustodian(const std::string& name, const std::string& listen,
                             std::span<const io::Descriptor> descriptors);
 
-// The node has just bound its port. Empty if nothing was deposited for it.
-Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen);
+// The node has just bound its port. Empty if nothing was deposited for it. It waits for as long as the
+// deposit's custodian lives, or until `stop` says so.
+Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen,
+                                                 const std::function<bool()>& stop);
 
 // Puts back what has just been claimed. A deposit does not say whose it was, so if there is no custodian of
 // that `name`, any other of this user's takes it. Gives the name of the one that did.

@@ -193,6 +193,16 @@ TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
     EXPECT_EQ(std::filesystem::status(path_ + suffix).permissions(), std::filesystem::perms{0600});
 }
 
+TEST_F(SqliteLedger, OneThatRootMakesBelongsToTheFoldersOwner) {
+  DeleteFiles();
+  if (chown(fs::path(path_).parent_path().c_str(), 977, 977) != 0)
+    GTEST_SKIP() << "only root gives files away";
+  ASSERT_TRUE(Create(address_).ok());
+  struct stat facts {};
+  ASSERT_EQ(stat(path_.c_str(), &facts), 0);
+  EXPECT_EQ(facts.st_uid, 977U);
+}
+
 TEST_F(SqliteLedger, ManyMayCreateItAtOnce) {
   DeleteFiles();
   std::vector<std::jthread> servers;

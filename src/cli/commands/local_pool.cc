@@ -121,6 +121,7 @@ class LocalPool {
     auto plan = PlanPool(options_, folder_, keys_, ports_);
     if (!plan.ok()) return plan.status();
     cluster_ = *plan;
+    if (Status status = WritePlan(folder_, cluster_); !status.ok()) return status;
     if (Status status = Launch("etcd:"); !status.ok()) return status;
     const Result<uint64_t> id = [&]() -> Result<uint64_t> {
       const auto session = OpenLedger();
@@ -128,6 +129,7 @@ class LocalPool {
     }();
     if (!id.ok()) return id.status();
     SetPoolId(cluster_, *id);
+    if (Status status = WritePlan(folder_, cluster_); !status.ok()) return status;
     if (Status status = Launch(cluster_.custodian); !status.ok()) return status;
     if (Status status = LaunchServers(); !status.ok()) return status;
     std::move(on_failure).Cancel();

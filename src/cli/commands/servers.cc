@@ -120,8 +120,9 @@ std::vector<io::Descriptor> ReserveDescriptors() {
 }
 
 // Even a node without a custodian does this, so that no later one takes what has gone stale meanwhile.
-node::KeptMemory ClaimMemory(const node::Node& node, const std::string& custodian) {
-  Result<node::KeptMemory> memory = launch::ClaimDeposit(node.listen_address());
+node::KeptMemory ClaimMemory(const node::Node& node, const std::string& custodian, const StopSignals& stop) {
+  Result<node::KeptMemory> memory =
+      launch::ClaimDeposit(node.listen_address(), [&] { return stop.IsPending(); });
   if (!memory.ok())
     spdlog::warn("starting empty, since memory that was kept for it cannot be had: {}",
                  memory.status().message());
@@ -250,7 +251,7 @@ Status RunNode(const NodeOptions& options) {
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
-  node::KeptMemory memory = ClaimMemory(**node, options.custodian);
+  node::KeptMemory memory = ClaimMemory(**node, options.custodian, process->stop);
   if (const uint64_t owner = node::PoolOf(memory); owner != 0 && owner != config.pool_id) {
     (*http).reset();
     threads.Stop();
@@ -289,6 +290,7 @@ Status RunCustodian(const launch::CustodianOptions& options) {
 
 Status RunMeta(const MetaOptions& options) {
   meta::Config config = options.config;
+  config.ledger = options.ledger;
   if (config.domain.empty()) config.domain = DefaultDomain();
   const auto process = Prepare(config.listen, config.advertise, options.server);
   if (!process.ok()) return process.status();

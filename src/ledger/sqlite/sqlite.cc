@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <filesystem>
@@ -143,6 +144,9 @@ Status CreateSqlite(const std::string& path, bool replace_damaged) {
     if (Status status = SetAside(real); !status.ok()) return status;
     // The file holds every key, and SQLite would let all users read it. Its other files take this one's mode.
     if (mknod(real.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0) return unusable();
+    // The servers may run as the folder's owner. SQLite gives its other files this one's.
+    if (struct stat owner{}; geteuid() == 0 && fstat(folder.number(), &owner) == 0)
+      std::ignore = lchown(real.c_str(), owner.st_uid, owner.st_gid);
   }
   try {
     Connection connection(real, 1ms, stopping);

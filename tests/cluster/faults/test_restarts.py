@@ -323,22 +323,33 @@ def test_a_custodian_frees_what_will_not_be_claimed(start_pool: StartPool, keep_
             custodian.kill()
 
 
-@pytest.mark.parametrize("why", ["it has no custodian", "the custodian is paused"])
-def test_no_deposit_outlives_another_run(start_pool: StartPool, why: str) -> None:
+def test_a_node_serves_nothing_until_its_paused_custodian_gives_the_memory_back(
+    start_pool: StartPool,
+) -> None:
+    cluster = start_pool(**ONE_NODE)
+    objects = fill(cluster)
+    cluster.terminate(NODE)
+    os.kill(cluster.custodian["pid"], signal.SIGSTOP)
+    cluster.restart(NODE)
+    eventually(lambda: "waiting for the custodian" in logs(cluster)[NODE])
+    with cluster.connect() as pool:
+        assert not any(node["up"] for node in pool.status(PATIENCE)["nodes"])
+    os.kill(cluster.custodian["pid"], signal.SIGCONT)
+    cluster.await_page(NODE, "/readyz")
+    assert_readable(cluster, objects)
+
+
+def test_no_deposit_outlives_another_run(start_pool: StartPool) -> None:
     cluster = start_pool(**ONE_NODE)
     fill(cluster, count=2)
     cluster.terminate(NODE)
     argv = cluster.processes[NODE]["argv"]
-    if why == "it has no custodian":
-        at = argv.index("--custodian")
-        cluster.processes[NODE]["argv"] = argv[:at] + argv[at + 2 :]
-    else:
-        os.kill(cluster.custodian["pid"], signal.SIGSTOP)
+    at = argv.index("--custodian")
+    cluster.processes[NODE]["argv"] = argv[:at] + argv[at + 2 :]
     start(cluster)
     with cluster.connect() as pool:
         eventually(lambda: [pool.remove("k0")], despite=TRANSIENT)
         cluster.kill(NODE)
-        os.kill(cluster.custodian["pid"], signal.SIGCONT)
         cluster.processes[NODE]["argv"] = argv
         start(cluster)
         assert metric(cluster, "kept_replicas") == 0

@@ -1,5 +1,6 @@
 """No command destroys a file, or stops a pool, that it was not asked to."""
 
+import contextlib
 import json
 import os
 import re
@@ -182,3 +183,20 @@ def test_a_token_replaces_only_a_token(tmp_path: Path) -> None:
         made = run_program("token", "chat", "--name", name, "--secret-file", secret, "-o", token)
         assert made.returncode == DONE
         assert f"/{name}/" in token.read_text()
+
+
+def test_down_finds_the_processes_of_an_up_that_was_killed_as_it_started(folder: Path) -> None:
+    def processes() -> list[Path]:
+        found = []
+        for log in Path("/proc").glob("[0-9]*/fd/2"):
+            with contextlib.suppress(OSError):
+                found += [log] if log.readlink().parent == folder else []
+        return found
+
+    command = [PROGRAM, "up", "--detach", "--dir", folder, "--ledger=etcd", *SMALL]
+    with subprocess.Popen(command, env=NATIVE_ENVIRONMENT) as starting:
+        eventually(lambda: (folder / "etcd-2.log").exists() and processes())
+        starting.kill()
+    assert run_program("down", "--dir", folder).returncode == DONE
+    eventually(lambda: not processes())
+    assert up(folder).returncode == DONE
