@@ -53,8 +53,9 @@ Result<Addresses> FindLeaseRenewers(LedgerSession& session, const KeepTrying& ke
     if (!stored.map || stored.OfEarlierRelease() || stored.IsACopy() || !stored.map->halted().empty())
       return Addresses();
     const auto views = session.Await<std::optional<meta::ViewReader::Found>>([&](const auto& done) {
-      reader.Read(stored,
-                  [&session, done](auto found) { session.loop().Post([done, found] { done(found); }); });
+      reader.Read(stored, [&session, done](const auto& found) {
+        session.loop().Post([done, found] { done(found); });
+      });
     });
     if (!views) continue;
     Addresses servers;

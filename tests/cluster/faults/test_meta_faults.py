@@ -10,6 +10,7 @@ import time
 import pytest
 
 import rangewell
+from cluster.program.test_serving import status_with
 from cluster.proxy import put_behind_proxy
 from cluster.secured import make_token
 from cluster.workload import (
@@ -98,7 +99,7 @@ def test_a_paused_node_keeps_its_objects_across_a_failover(start_pool, ledger):
     objects = fill(cluster)
     cluster.pause("node:0")
     cluster.kill("meta:0")
-    cluster.await_ready(nodes=0)
+    status_with(cluster, nodes_up=0)
     cluster.resume("node:0")
     cluster.await_ready()
     assert_readable(cluster, objects)

@@ -7,6 +7,8 @@ from local_pool import LocalPool, eventually
 
 
 def status_with(cluster: LocalPool, nodes_up: int) -> dict:
+    """Waits until every shard is served, and so many nodes are up."""
+
     def settled() -> dict | None:
         status = json.loads(cluster.run("status", "--json").stdout or "{}")
         served = status and sum(meta["shards"] for meta in status["metas"]) == status["shards"]
