@@ -17,9 +17,9 @@
 #include "client/dated_puts.h"
 #include "client/engine.h"
 #include "client/runtime/refusals.h"
+#include "io/cancellation.h"
 #include "io/fork_guard.h"
 #include "io/host_limits.h"
-#include "io/interruptions.h"
 #include "io/loop_threads.h"
 
 namespace rangewell {
@@ -110,11 +110,14 @@ struct Client::Impl {
         timer(1, "timer"),
         engine(threads.loops(), *timer.loops().front(), std::move(address.servers), std::move(name_space),
                keys.credentials(), shared_memory, address.pool_id) {
-    threads.Start();
-    timer.Start([] {
-      io::StopLastForForks();
-      io::AskForShortTimeSlices();
-    });
+    const auto on_exit = [this] { CloseForExit(); };
+    threads.Start(nullptr, on_exit);
+    timer.Start(
+        [] {
+          io::StopLastForForks();
+          io::AskForShortTimeSlices();
+        },
+        on_exit);
   }
   ~Impl() { Stop(); }
 
@@ -124,12 +127,29 @@ struct Client::Impl {
     timer.Stop();
   }
 
+  // Only the first stops the threads.
+  enum class Closer { kNobody, kDestructor, kExit };
+  bool BeginClosing(Closer by) {
+    Closer nobody = Closer::kNobody;
+    return !abandoned() && closer.compare_exchange_strong(nobody, by);
+  }
+
+  // A callback has called exit(), so this thread of the client's will run the exit handlers, and nothing
+  // more. No call may wait for it. The operations are left as they are, since one is on its stack.
+  void CloseForExit() {
+    if (!BeginClosing(Closer::kExit)) return;
+    closed = true;
+    Stop();
+    engine.IgnoreStops();
+    refusals.Run([this] { engine.TimeOutCalls(); });
+  }
+
   static Result<std::shared_ptr<Impl>> Start(PoolAddress address, const ClientOptions& options);
   Status Reach(Deadline deadline, LatestObstacle& obstacle);
 
   // In a forked child, during the exit, or under a callback that exits, some of its threads will never end.
   // It is then never destroyed.
-  bool abandoned() const { return process != getpid() || io::FrozenForExit() || closed_by_own_thread; }
+  bool abandoned() const { return process != getpid() || io::FrozenForExit() || closer == Closer::kExit; }
 
   Status CheckRunning() const {
     if (process != getpid())
@@ -155,8 +175,8 @@ struct Client::Impl {
   }
 
   const pid_t process = getpid();
+  std::atomic<Closer> closer = Closer::kNobody;
   std::atomic<bool> closed = false;
-  std::atomic<bool> closed_by_own_thread = false;
   client::Refusals refusals;
   access::KeyWatcher keys;
   io::LoopThreads threads;
@@ -214,12 +234,9 @@ Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
-  if (impl_->abandoned()) return;
+  if (!impl_->BeginClosing(Impl::Closer::kDestructor)) return;
   const io::CancellationDeferred deferred;
-  // A callback may call exit(), which destroys the program's global clients.
-  impl_->closed_by_own_thread = impl_->threads.IncludesThisThread() || impl_->timer.IncludesThisThread();
   impl_->Stop();
-  if (impl_->abandoned()) return;
   impl_->engine.IgnoreStops();
   const io::ForkGuard guard;
   impl_->closed = true;
@@ -250,7 +267,6 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   auto outcome = attempt.get_future();
   std::thread thread;
   try {
-    const io::SignalsBlocked blocked;  // It starts the client's threads.
     thread = std::thread(std::move(attempt));
   } catch (const std::system_error& error) {
     return CannotStart(error);

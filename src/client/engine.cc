@@ -109,6 +109,8 @@ Engine::~Engine() { EndCalls(); }
 
 void Engine::IgnoreStops() { context_->stops->Close(); }
 
+void Engine::TimeOutCalls() { context_->calls.EndAll(); }
+
 void Engine::EndCalls() {
   for (auto& io_thread : context_->io_threads) io_thread->DropFetches();
   for (auto& io_thread : context_->io_threads) io_thread->EndOperations();

@@ -34,6 +34,8 @@ class Engine {
   // From now on a request to stop a call does nothing. It waits for those that other threads are making, and
   // comes before EndCalls wherever there are such threads.
   void IgnoreStops();
+  // Ends the calls in flight as their deadlines would, once the loops have stopped for good.
+  void TimeOutCalls();
   // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are
   // released, which must be before it is destroyed.
   void EndCalls();

@@ -1,7 +1,6 @@
 #include "device/pipeline.h"
 
 #include "device/streamed_put.h"
-#include "io/interruptions.h"
 
 namespace rangewell::device {
 namespace {
@@ -15,7 +14,6 @@ Result<Pipeline*> Pipeline::Start(std::unique_ptr<Device> device, Sizes sizes) {
   if (sizes.chunk_bytes == 0 || sizes.read_slots == 0 || sizes.put_slots == 0) {
     return Status(Code::kInvalid, "a pipeline needs at least one slot of one byte in each direction");
   }
-  const io::SignalsBlocked blocked;
   std::unique_ptr<Pipeline> pipeline(new Pipeline(std::move(device), sizes));
   auto reads = pipeline->NewPath(Direction::kToDevice, sizes.read_slots, kStreamsToDevice);
   if (!reads.ok()) return reads.status();

@@ -6,12 +6,21 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "io/epoll_loop.h"
 #include "io/fork_guard.h"
 
 namespace rangewell::io {
+namespace {
+
+// exit() destroys the calling thread's objects before anything else.
+struct ExitWatch {
+  ~ExitWatch() {
+    if (on_exit) on_exit();
+  }
+  std::function<void()> on_exit;
+};
+
+}  // namespace
 
 LoopThreads::LoopThreads(int count, std::string name) : name_(std::move(name)) {
   for (int i = 0; i < count; ++i) loops_.push_back(std::make_unique<EpollLoop>());
@@ -25,7 +34,7 @@ std::vector<Loop*> LoopThreads::loops() const {
   return loops;
 }
 
-void LoopThreads::Start(void (*prepare)()) {
+void LoopThreads::Start(void (*prepare)(), const std::function<void()>& on_exit) {
   constexpr size_t kMaxThreadName = 15;
   for (const auto& loop : loops_) {
     // A thread that is starting may hold the allocator's locks, and cannot yet hold a ForkGuard. So it is
@@ -33,11 +42,13 @@ void LoopThreads::Start(void (*prepare)()) {
     sem_t started;
     sem_init(&started, 0, 0);
     std::string name = ("rw-" + name_ + "-" + std::to_string(threads_.size())).substr(0, kMaxThreadName);
-    threads_.emplace_back([&loop = *loop, name, prepare, &started] {
+    threads_.emplace_back([&loop = *loop, name, prepare, &on_exit, &started] {
+      thread_local ExitWatch watch{on_exit};
       pthread_setname_np(pthread_self(), name.c_str());
       if (prepare != nullptr) prepare();
       sem_post(&started);
       loop.Run();
+      watch.on_exit = nullptr;
       FreeOpenSslThreadState();
     });
     while (sem_wait(&started) != 0) {
@@ -51,10 +62,6 @@ void LoopThreads::Stop() {
   for (auto& thread : threads_)
     thread.get_id() == std::this_thread::get_id() ? thread.detach() : thread.join();
   threads_.clear();
-}
-
-bool LoopThreads::IncludesThisThread() const {
-  return std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
 }
 
 void AskForShortTimeSlices() {

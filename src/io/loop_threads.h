@@ -1,6 +1,7 @@
 // The real side of the seam: each Loop has a thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <thread>
@@ -25,11 +26,11 @@ class LoopThreads {
   ~LoopThreads();
 
   std::vector<Loop*> loops() const;
-  // Each thread first runs `prepare`, if that is given.
-  void Start(void (*prepare)() = nullptr);
+  // Each thread first runs `prepare`, if that is given. One whose callback calls exit() runs `on_exit`,
+  // before the program's exit handlers.
+  void Start(void (*prepare)() = nullptr, const std::function<void()>& on_exit = nullptr);
   // Waits for the threads, other than the calling one. Callbacks that have not run by then never do.
   void Stop();
-  bool IncludesThisThread() const;
 
  private:
   std::string name_;

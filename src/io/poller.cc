@@ -6,7 +6,7 @@
 #include <array>
 #include <system_error>
 
-#include "io/interruptions.h"
+#include "io/cancellation.h"
 
 namespace rangewell::io {
 namespace {

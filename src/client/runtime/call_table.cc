@@ -18,6 +18,7 @@ void CallTable::Add(const std::shared_ptr<Call>& call) {
   call->self_ = call;
   call->table_ = this;
   std::unique_lock lock(mutex_);
+  if (ended_) return lock.unlock(), call->Revoke();
   calls_.insert(*call);
   if (call->deadline() >= wake_at_) return;
   wake_at_ = call->deadline();
@@ -38,6 +39,7 @@ std::shared_ptr<Call> CallTable::Remove(Call& call) {
 
 std::shared_ptr<Call> CallTable::TakeDue(Time now) {
   const std::lock_guard lock(mutex_);
+  ended_ |= now == kNever && calls_.empty();
   if (calls_.empty() || calls_.begin()->deadline() > now) return nullptr;
   std::shared_ptr<Call> due = calls_.begin()->self_;
   calls_.erase(calls_.begin());

@@ -23,7 +23,7 @@ class CallTable {
   // Ends a call that has no operation, at once. Its `done` does not run inside this.
   void Reject(const std::shared_ptr<Call>& call);
 
-  // For shutting down, with the loops stopped.
+  // For shutting down, with the loops stopped. A call that another thread adds afterwards ends at once.
   void EndAll() { EndDue(kNever); }
 
  private:
@@ -53,6 +53,7 @@ class CallTable {
   // The timer stays set when the call that it was set for ends. So later calls with the same timeout need not
   // wake its thread.
   Time wake_at_ = kNever;
+  bool ended_ = false;
 };
 
 }  // namespace rangewell::client

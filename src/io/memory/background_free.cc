@@ -4,8 +4,6 @@
 #include <system_error>
 #include <thread>
 
-#include "io/interruptions.h"
-
 namespace rangewell::io {
 namespace {
 
@@ -20,7 +18,6 @@ void Free(std::vector<std::string> strings) {
 }  // namespace
 
 void FreeInBackground(std::vector<std::string> strings) {
-  const SignalsBlocked blocked;
   try {
     std::thread(Free, std::move(strings)).detach();
   } catch (const std::system_error&) {

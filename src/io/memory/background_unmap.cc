@@ -10,8 +10,6 @@
 #include <system_error>
 #include <thread>
 
-#include "io/interruptions.h"
-
 namespace rangewell::io {
 namespace {
 
@@ -65,7 +63,6 @@ void UnmapInBackground(MappedRange range) {
   Backlog& mine = *backlog;
   const std::lock_guard lock(mine.mutex);
   try {
-    const SignalsBlocked blocked;
     if (!mine.has_thread) std::thread(Work).detach();
   } catch (const std::system_error&) {
     return;  // With no thread to be had, `range` is unmapped here.

@@ -16,9 +16,14 @@ IN_C = [
     "exit_under_calls",
     "forked_child",
     "cancelled_threads",
-    "awaited_signal",
 ]
-IN_CPP = ["close_during_a_stop", "exit_in_a_callback", "exit_in_a_refusal", "exit_in_a_stop"]
+IN_CPP = [
+    "close_during_a_stop",
+    "exit_in_a_callback",
+    "exit_in_a_refusal",
+    "exit_in_a_stop",
+    "signal_in_a_callback",
+]
 
 
 @pytest.fixture(scope="module")
@@ -32,5 +37,7 @@ def programs(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.mark.parametrize("case", IN_C + IN_CPP)
 def test_an_ending_does_no_harm(programs: Path, secured: list[str], case: str) -> None:  # noqa: F811
+    if case == "cancelled_threads" and "asan" in BUILD.name:
+        pytest.skip("ASan leaves the frames that a cancellation unwinds poisoned, and then reports itself")
     program = programs / ("c" if case in IN_C else "cpp")
     subprocess.run([program, case, *secured], check=True, timeout=PATIENCE)

@@ -3,7 +3,6 @@
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <rangewell/rangewell.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -142,25 +141,13 @@ static void cancelled_threads(void) {
   rangewell_close(pool);
 }
 
-static void awaited_signal(void) {
-  sigset_t terminate;
-  int came = 0;
-  sigemptyset(&terminate);
-  sigaddset(&terminate, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &terminate, NULL);
-  kill(getpid(), SIGTERM);
-  miss();
-  CHECK(sigwait(&terminate, &came) == 0 && came == SIGTERM);
-  rangewell_close(pool);
-}
-
 int main(int count, char** words) {
   const struct {
     const char* name;
     void (*run)(void);
   } cases[] = {{"exit_handler", exit_handler},           {"key_destructor", key_destructor},
                {"exit_under_calls", exit_under_calls},   {"forked_child", forked_child},
-               {"cancelled_threads", cancelled_threads}, {"awaited_signal", awaited_signal}};
+               {"cancelled_threads", cancelled_threads}};
   CHECK(count == 5);
   address = words[2];
   setenv("RANGEWELL_TOKEN_FILE", words[3], 1);

@@ -1,5 +1,6 @@
 // Ways for a C++ program to end a client while one of its callbacks runs. The arguments are endings.c's.
 #include <atomic>
+#include <csignal>
 #include <cstdlib>
 #include <future>
 #include <thread>
@@ -44,6 +45,20 @@ bool CloseDuringAStop() {
   return outlasted && ended_by_the_close;
 }
 
+// Its worker is in a call, or about to be, when a callback exits. So is an exit handler.
+void PrepareForExit() {
+  static std::jthread worker([] {
+    while (client->Stat("absent", {.timeout = 1h}).status().code() == rangewell::Code::kMiss) {
+    }
+  });
+  std::atexit([] {
+    for (const auto timeout : {0h, 1h}) {
+      if (client->Put("last", {}, {.timeout = timeout}).status().code() != rangewell::Code::kUnavailable)
+        std::_Exit(1);
+    }
+  });
+}
+
 }  // namespace
 
 int main(int, char** words) {
@@ -51,6 +66,11 @@ int main(int, char** words) {
   client = std::move(*rangewell::Client::Connect(
       words[2], {.threads = 1, .connect_timeout = 1min, .token_file = words[3], .tls_ca_file = words[4]}));
   if (name == "close_during_a_stop") return !CloseDuringAStop();
+  if (name == "exit_in_a_callback" || name == "exit_in_a_refusal") PrepareForExit();
+  if (name == "signal_in_a_callback") {
+    std::signal(SIGTERM, [](int) { std::_Exit(0); });
+    client->RemoveAsync("absent", 1h, [](auto) { std::raise(SIGTERM), std::_Exit(1); });
+  }
   if (name == "exit_in_a_callback") client->RemoveAsync("absent", 1h, [](auto) { std::exit(0); });
   if (name == "exit_in_a_refusal") client->RemoveAsync("", 1h, [](auto) { std::exit(0); });
   if (name == "exit_in_a_stop") {
