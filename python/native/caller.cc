@@ -220,18 +220,19 @@ class Caller {
     });
   }
 
-  std::unique_ptr<Call> Explain(nb::handle keys, nb::handle timeout) {
-    return AboutKeys(keys, timeout, std::mem_fn(&Client::ExplainAsync));
+  std::unique_ptr<Call> Explain(nb::handle keys, nb::handle timeout, bool large) {
+    return AboutKeys(keys, timeout, large, std::mem_fn(&Client::ExplainAsync));
   }
 
-  std::unique_ptr<Call> Pin(nb::handle keys, nb::handle seconds, nb::handle timeout) {
-    return AboutKeys(keys, timeout, [span = ToPinTime(seconds)](Client& client, auto names, auto&&... rest) {
-      client.PinAsync(std::move(names), span, std::forward<decltype(rest)>(rest)...);
-    });
+  std::unique_ptr<Call> Pin(nb::handle keys, nb::handle seconds, nb::handle timeout, bool large) {
+    return AboutKeys(keys, timeout, large,
+                     [span = ToPinTime(seconds)](Client& client, auto names, auto&&... rest) {
+                       client.PinAsync(std::move(names), span, std::forward<decltype(rest)>(rest)...);
+                     });
   }
 
-  std::unique_ptr<Call> Prefetch(nb::handle keys, nb::handle timeout) {
-    return AboutKeys(keys, timeout, std::mem_fn(&Client::PrefetchAsync));
+  std::unique_ptr<Call> Prefetch(nb::handle keys, nb::handle timeout, bool large) {
+    return AboutKeys(keys, timeout, large, std::mem_fn(&Client::PrefetchAsync));
   }
 
   std::unique_ptr<Call> Drain(const std::string& node, nb::handle timeout, bool cancel) {
@@ -262,27 +263,32 @@ class Caller {
 
  private:
   // A change that went on without its caller could undo a later one, so it stops when the scope ends.
+  std::stop_token AsChange(Call& call) {
+    std::optional<std::stop_source>& changes = Calls()->changes;
+    if (!changes) changes.emplace();
+    call.set_result(nb::none());
+    call.set_interruptible();
+    return changes->get_token();
+  }
+
   template <typename Issue>
   std::unique_ptr<Call> Change(Issue issue) {
     const std::shared_ptr<Client>& client = Open();
-    std::optional<std::stop_source>& changes = Calls()->changes;
-    if (!changes) changes.emplace();
     auto call = std::make_unique<Call>();
-    call->set_result(nb::none());
-    call->set_interruptible();
-    issue(*client, changes->get_token(), call->Start());
+    const std::stop_token stop = AsChange(*call);
+    issue(*client, stop, call->Start());
     return call;
   }
 
   template <typename Issue>
-  std::unique_ptr<Call> AboutKeys(nb::handle keys, nb::handle timeout, Issue issue) {
-    Duration limit = ToTimeout(timeout);
-    Pace pace(kMaxCallTime, /*large=*/true);
-    std::vector<std::string> names = ToKeys(keys, pace);
-    limit -= kMaxCallTime - pace.time_left();
-    return Change([&](Client& client, const std::stop_token& stop, const std::shared_ptr<Mailbox>& mailbox) {
-      issue(client, std::move(names), limit, stop, [mailbox](auto results) {
-        mailbox->Finish([answers = Answers(std::move(results))]() mutable { return answers.TakeSome(); });
+  std::unique_ptr<Call> AboutKeys(nb::handle keys, nb::handle timeout, bool large, Issue issue) {
+    return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      std::vector<std::string> names = ToKeys(keys, pace);
+      const std::stop_token stop = AsChange(call);
+      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+        issue(client, std::move(names), pace.time_left(), stop, [mailbox](auto results) {
+          mailbox->Finish([answers = Answers(std::move(results))]() mutable { return answers.TakeSome(); });
+        });
       });
     });
   }
@@ -332,9 +338,9 @@ void DefineCaller(nb::module_& module) {
       .def("view", &Caller::OpenView, any, any, any, flag, flag, any, flag)
       .def("list_keys", &Caller::List, any, any, any)
       .def("clear", &Caller::Clear, any, any)
-      .def("explain", &Caller::Explain, any, any)
-      .def("pin", &Caller::Pin, any, any, any)
-      .def("prefetch", &Caller::Prefetch, any, any)
+      .def("explain", &Caller::Explain, any, any, flag)
+      .def("pin", &Caller::Pin, any, any, any, flag)
+      .def("prefetch", &Caller::Prefetch, any, any, flag)
       .def("set_quota", &Caller::SetQuota, nb::arg(), any, any)
       .def("resize", &Caller::Resize, nb::arg(), any, any)
       .def("drain", &Caller::Drain, nb::arg(), any, flag)

@@ -1,11 +1,10 @@
 """The operations that explain where objects are, and that change where they are kept."""
 
-import time
 from collections.abc import Iterable
 
 from rangewell import _native
 from rangewell._errors import Error
-from rangewell._operations import Operation, Wait, answers_of
+from rangewell._operations import Operation, Wait, answers_for
 from rangewell._types import Explanation, Key
 
 
@@ -21,8 +20,7 @@ def explain_many(
     client: _native.Caller, keys: Iterable[Key], timeout: float = 5.0
 ) -> Operation[list[Explanation | Error]]:
     """Like `explain`, for up to 65,536 keys. A key's failure is returned in its place."""
-    began = time.monotonic()
-    return (yield from answers_of(client.explain(keys, timeout), began + timeout))
+    return (yield from answers_for(client.explain, (keys,), timeout))
 
 
 def pin(
@@ -33,8 +31,7 @@ def pin(
     Each key gets True, or else its failure: `Miss`, or `Busy` past the namespace's budget for pins. So test
     it with `is True`. A remove, a clear or a ttl still ends a pinned object.
     """
-    began = time.monotonic()
-    return (yield from answers_of(client.pin(keys, seconds, timeout), began + timeout))
+    return (yield from answers_for(client.pin, (keys, seconds), timeout))
 
 
 def prefetch(
@@ -45,8 +42,7 @@ def prefetch(
     Each key gets True once it is there, or else its failure. It evicts nothing, so that is `Busy` if there is
     no other way to make room.
     """
-    began = time.monotonic()
-    return (yield from answers_of(client.prefetch(keys, timeout), began + timeout))
+    return (yield from answers_for(client.prefetch, (keys,), timeout))
 
 
 def resize(

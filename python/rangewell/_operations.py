@@ -366,25 +366,24 @@ def stat_each(
 
     Only if the time runs out while an iterator is still giving keys is `Timeout` raised.
     """
+    return (yield from answers_for(client.stat, (keys, cached, accept_expired, fail_fast), timeout))
+
+
+def answers_for(
+    method: "Callable[..., _native.Call[tuple[list[T | Error], int]] | None]",
+    arguments: tuple[Any, ...],
+    timeout: float,
+) -> Operation[list[T | Error]]:
+    """Makes a call that has an answer for each key of its first argument, and hands them back in time."""
     began = time.monotonic()
     try:
-        arguments = (keys, cached, accept_expired, fail_fast)
-        call = client.stat(*arguments, timeout, False) or (
-            yield from _start_large(client.stat, arguments, timeout)
-        )
+        call = method(*arguments, timeout, False) or (yield from _start_large(method, arguments, timeout))
     except Timeout as late:
-        if not isinstance(keys, Sized):
+        if not isinstance(arguments[0], Sized):
             raise  # There is no telling how many answers are owed.
-        return [late] * len(keys)
-    return (yield from answers_of(call, began + timeout))
-
-
-def answers_of(
-    call: "_native.Call[tuple[list[T | Error], int]]", deadline: float
-) -> Operation[list[T | Error]]:
-    """Waits for a call that has an answer for each of many keys, and hands them back in time."""
+        return [late] * len(arguments[0])
     yield Wait(call)
-    cutoff = max(deadline, time.monotonic()) + _HAND_BACK_FOR
+    cutoff = max(began + timeout, time.monotonic()) + _HAND_BACK_FOR
     answers, left = call.result()
     while left and time.monotonic() < cutoff:
         yield Wait(call)  # It has ended, so this only gives an event loop a turn.

@@ -11,7 +11,8 @@ constexpr size_t kKeysAtOnce = 32;  // Lookups wait behind them.
 
 ObjectCalls::ObjectCalls(Context& context, wire::ObjectCall call, std::vector<std::string> keys, Hooks hooks)
     : context_(context), call_(std::move(call)), keys_(std::move(keys)), hooks_(std::move(hooks)) {
-  BeginMore();
+  while (lanes_.size() < std::min(keys_.size(), kKeysAtOnce))
+    TakeNext(lanes_.emplace_back(context_.meta_loop().NewTimer()));
 }
 
 bool ObjectCalls::IsFinal(const wire::Response& response) {
@@ -35,31 +36,38 @@ Status ObjectCalls::FailureOf(const wire::Response& response) {
   }
 }
 
-void ObjectCalls::BeginMore() {
-  for (; begun_ < keys_.size() && under_way_.size() < kKeysAtOnce; ++begun_) {
-    under_way_[begun_].timer = context_.meta_loop().NewTimer();
-    Ask(begun_, 0s);
-  }
+// The pauses are the lane's, so that however many keys are told to retry, they are asked about at one pace.
+void ObjectCalls::TakeNext(Lane& lane) {
+  if (begun_ < keys_.size()) return Ask(lane, begun_++, 0s);
+  if (to_retry_.empty()) return;
+  Ask(lane, to_retry_.front(), lane.backoff.Next(context_.meta_loop()));
+  to_retry_.pop_front();
 }
 
-void ObjectCalls::Ask(size_t index, Duration delay) {
-  under_way_.at(index).timer->Set(context_.meta_loop().Now() + delay, [this, index] {
+void ObjectCalls::Ask(Lane& lane, size_t index, Duration delay) {
+  lane.timer->Set(context_.meta_loop().Now() + delay, [this, &lane, index] {
     if (!hooks_.wanted()) return;
     wire::Message message;
     *message.mutable_object_call() = call_;
     message.mutable_object_call()->set_key(keys_[index]);
-    context_.router.AskOwner(
-        StableHash(keys_[index]), message,
-        lifetime_.Guard([this, index](const wire::Response& response, bool) { Answered(index, response); }));
+    context_.router.AskOwner(StableHash(keys_[index]), message,
+                             lifetime_.Guard([this, &lane, index](const wire::Response& response, bool) {
+                               Answered(lane, index, response);
+                             }));
   });
 }
 
-void ObjectCalls::Answered(size_t index, const wire::Response& response) {
+// A key whose work is under way keeps its lane, which limits that work. One that waits for a server does not.
+void ObjectCalls::Answered(Lane& lane, size_t index, const wire::Response& response) {
   hooks_.on_answer(index, response);
-  if (!IsFinal(response)) return Ask(index, under_way_.at(index).backoff.Next(context_.meta_loop()));
-  under_way_.erase(index);
-  BeginMore();
-  if (under_way_.empty()) io::Callback(hooks_.on_end)();
+  if (response.answer() == wire::QUEUED) return Ask(lane, index, lane.backoff.Next(context_.meta_loop()));
+  if (IsFinal(response)) {
+    lane.backoff = {};
+    if (--unfinished_ == 0) return io::Callback(hooks_.on_end)();
+  } else {
+    to_retry_.push_back(index);
+  }
+  TakeNext(lane);
 }
 
 void Interpret(const wire::Response& response, Result<bool>& result) {

@@ -1,7 +1,7 @@
 // Calls about many objects, each to its own owner. These run on the first I/O thread.
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "base/lifetime.h"
 #include "client/runtime/backoff.h"
@@ -26,21 +26,24 @@ class ObjectCalls {
   static Status FailureOf(const wire::Response& response);  // A timeout, unless it is final.
 
  private:
-  struct UnderWay {
-    Backoff backoff;
+  // Asks about one key at a time.
+  struct Lane {
     std::unique_ptr<io::Timer> timer;
+    Backoff backoff = {};
   };
 
-  void BeginMore();
-  void Ask(size_t index, Duration delay);
-  void Answered(size_t index, const wire::Response& response);
+  void TakeNext(Lane& lane);
+  void Ask(Lane& lane, size_t index, Duration delay);
+  void Answered(Lane& lane, size_t index, const wire::Response& response);
 
   Context& context_;
   const wire::ObjectCall call_;
   const std::vector<std::string> keys_;
   const Hooks hooks_;
-  std::map<size_t, UnderWay> under_way_;
+  std::deque<Lane> lanes_;
   size_t begun_ = 0;
+  std::deque<size_t> to_retry_;  // They wait behind the keys that have not begun.
+  size_t unfinished_ = keys_.size();
   Lifetime lifetime_;
 };
 

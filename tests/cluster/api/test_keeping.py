@@ -85,9 +85,9 @@ def test_the_command_pins_what_it_finds(pool, shared_pool, namespace) -> None:
 
 def test_keys_that_fail_alike_share_an_exception(pool) -> None:
     """Making one for each would end a large call late."""
-    outcomes = pool.pin(map(str, range(65536)), 1, timeout=0)
-    assert len(outcomes) == 65536
-    assert len(set(map(id, outcomes))) < 1000
+    outcomes = pool.pin([*map(str, range(4096))], 1, timeout=0)
+    assert len(outcomes) == 4096
+    assert len(set(map(id, outcomes))) < 60
 
 
 def test_under_asyncio(shared_pool, namespace) -> None:

@@ -13,7 +13,7 @@ import rangewell
 from local_pool import BUILD, PATIENCE, contents, run_python
 
 
-@pytest.mark.parametrize("call", ["read", "read_many", "stat", "put"])
+@pytest.mark.parametrize("call", ["read", "read_many", "stat", "put", "pin", "prefetch", "explain_many"])
 def test_arguments_are_not_taken_in_past_the_deadline(pool, call):
     taken = itertools.count()
 
@@ -29,6 +29,10 @@ def test_arguments_are_not_taken_in_past_the_deadline(pool, call):
             pool.read_many(slowly(rangewell.ObjectRead("k", [], bytearray())), timeout=0.2)
         elif call == "stat":
             pool.stat_many(slowly("k"), timeout=0.2)
+        elif call == "pin":
+            pool.pin(slowly("k"), 60, timeout=0.2)
+        elif call != "put":
+            getattr(pool, call)(slowly("k"), timeout=0.2)
         else:
             pool.put("k", rangewell.Pieces(b"x", slowly((0, 1))), timeout=0.2)
     assert next(taken) <= 16_384
