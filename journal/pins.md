@@ -41,6 +41,10 @@ That costs memory within the budget, and no object, and ending it again mends it
 A tester found on real processes that it also comes back if the other holders evict the object meanwhile, since the note goes with the entry.
 A pin is lost if its owner and all its holders crash together. The note is not in the model, which has no pins. Its cost in a takeover among many pinned objects was not measured.
 
+## One owner
+
+Holders and owner each decided whether an object was pinned, which [broke three promises](bugs/pins-had-two-owners.md). The note is now part of the owner's entry, and is mirrored. What is left above needs a takeover without a mirror.
+
 ## Keeping it
 
 The policy's `must_stay` would have been one line. But each search would pass over every pinned replica under the lock that reads need. A pinned replica leaves the policy instead, which also makes it no spare and keeps it from the disks.

@@ -9,8 +9,7 @@ void Shard::CallAbout(const wire::ObjectCall& call, const Respond& respond) {
   Entry* entry = catalog_.Find(call.key());
   if (entry != nullptr && entry->phase == Entry::kLive &&
       catalog_.StandingOf(*entry) == Catalog::Standing::kReadable) {
-    if (call.kind() == wire::ObjectCall::PIN)
-      return object_calls_.Handle(call, *entry, pins_.Noting(call, *entry, Counted(respond)));
+    if (call.kind() == wire::ObjectCall::PIN) return object_calls_.Pin(call, *entry, Counted(respond));
     return call.kind() >= wire::ObjectCall::MOVE ? moves_.Handle(call, *entry, Counted(respond))
                                                  : object_calls_.Handle(call, *entry, Counted(respond));
   }

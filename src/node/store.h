@@ -52,7 +52,6 @@ struct Keeping {
   Outcome outcome = kAbsent;
   bool in_memory = false;
   Duration pinned_for{};
-  bool was_pinned = false;
 };
 
 struct StoreStats {

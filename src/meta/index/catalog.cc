@@ -105,7 +105,6 @@ Entry& Catalog::Begin(const std::string& key, const Version& version) {
 void Catalog::Erase(Entry& entry) {
   ++services_.stats.retirements;
   fates_.NoteErased(entry);
-  known_pins_.erase(entry.serial);
   tenure_.checkpoints().NoteDrop(entry.key);
   services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
   for (const Copy& copy : entry.copies) {
@@ -113,6 +112,17 @@ void Catalog::Erase(Entry& entry) {
   }
   SetUnsettled(entry, false);
   index().Erase(entry);
+}
+
+void Catalog::NotePin(Entry& entry, Time until) {
+  entry.pinned_until = std::max(entry.pinned_until, until);
+  services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
+}
+
+void Catalog::NotePinEnded(Entry& entry) {
+  entry.pinned_until = kLongAgo;
+  entry.pin_was_ended = true;
+  services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
 }
 
 void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {

@@ -1,8 +1,6 @@
 // What a shard's owner makes of its index, and the only code that changes it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
 #include "meta/index/fates.h"
@@ -51,13 +49,9 @@ class Catalog {
   const Fates& fates() const { return fates_; }
   // One call at a time changes a key's pin, so that none undoes another's work. See ObjectCalls.
   std::set<std::string>& being_pinned() { return being_pinned_; }
-  // What this owner has learned of an entry's pin, by the entry's serial. See PinMender.
-  struct KnownPin {
-    Time until = kLongAgo;
-    bool was_ended = false;  // By this owner, so a longer one that a holder lists is out of date.
-    bool due = false;        // It waits to be mended.
-  };
-  absl::flat_hash_map<uint64_t, KnownPin>& known_pins() { return known_pins_; }
+  // These tell the standby. The first shortens no pin.
+  void NotePin(Entry& entry, Time until);
+  void NotePinEnded(Entry& entry);
 
   // An entry is on the list of each node that has a copy which is not gone, from when this owner first uses
   // it. It is also on this list from when it loses a copy, until a review finds nothing amiss.
@@ -157,7 +151,6 @@ class Catalog {
   Shortlists lists_;
   Fates fates_{*this};
   std::set<std::string> being_pinned_;
-  absl::flat_hash_map<uint64_t, KnownPin> known_pins_;
   bool lists_are_whole_ = false;
   Lifetime lifetime_;
 };

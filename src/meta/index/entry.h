@@ -90,14 +90,16 @@ struct EntryState {
   uint64_t size = 0;
   Digest digest;
   Time review_at = kNever;
-  Time last_used = kLongAgo;    // It orders repairs. Until the entry is live, it is when the commit came.
-  Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
+  Time last_used = kLongAgo;     // It orders repairs. Until the entry is live, it is when the commit came.
+  Time may_grow_at = kLongAgo;   // For the sake of heat alone: see Relays.
+  Time pinned_until = kLongAgo;  // The holders are brought into line with this: see PinMender.
   FadingCount lookups;
   Phase phase = kLive;
-  bool inherited = false;       // It was put under an earlier owner.
-  bool was_lost : 1 = false;    // When it began to retire.
-  bool unfinished : 1 = false;  // Its writer was last told that replicas are missing, and will be back.
-  bool unsettled : 1 = false;   // See Catalog::kUnsettled.
+  bool inherited = false;          // It was put under an earlier owner.
+  bool was_lost : 1 = false;       // When it began to retire.
+  bool unfinished : 1 = false;     // Its writer was last told that replicas are missing, and will be back.
+  bool unsettled : 1 = false;      // See Catalog::kUnsettled.
+  bool pin_was_ended : 1 = false;  // So a holder that lists a longer pin than `pinned_until` is out of date.
   bool manifest_asked = false;
   bool seen_together = false;  // This owner knows that all its replicas have existed at one time.
   bool described = false;      // Its origin, size and replica set are known, from its put or from a holder.

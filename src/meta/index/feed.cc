@@ -20,10 +20,13 @@ constexpr int kCopiedPerAnswer = 256;
 constexpr size_t kBacklog = kChangesPerAnswer / 2;
 constexpr size_t kMaxQueuedChanges = size_t{1} << 22;
 
-void DescribeEntry(const Entry& entry, wire::Changes::Change& message) {
+void DescribeEntry(const Entry& entry, const io::Loop& loop, wire::Changes::Change& message) {
   wire::SetVersion(message.mutable_version(), entry.version);
   message.set_digest(entry.digest.str());
   message.set_expires_ms(entry.origin.expires_ms);
+  if (entry.pinned_until != kLongAgo)
+    message.set_pinned_ms(wire::ToPinMillis(std::max<Duration>(entry.pinned_until - loop.Now(), 0s)));
+  message.set_pin_was_ended(entry.pin_was_ended);
   if (entry.unfinished && entry.phase == Entry::kLive) {
     wire::SetOrigin(message.mutable_unfinished(), entry.origin);
     message.set_size(entry.size);
@@ -171,7 +174,7 @@ void Feed::ContinueCopies(Subscriber& subscriber, wire::Changes& changes) {
         wire::Changes::Change& change = *changes.add_changes();
         change.set_shard(of);
         change.set_key(entry.key);
-        DescribeEntry(entry, change);
+        DescribeEntry(entry, loop_, change);
       };
       subscription.copied_to = index.ForSome(subscription.copied_to, full - changes.changes_size(), add);
       if (subscription.copied_to) continue;
@@ -193,7 +196,8 @@ void Feed::Describe(const Change& change, wire::Changes::Change& message) const 
     return message.set_known(change.known);
   }
   message.set_key(change.key);
-  if (const Entry* entry = offered_.at(change.shard).index->Find(change.key)) DescribeEntry(*entry, message);
+  if (const Entry* entry = offered_.at(change.shard).index->Find(change.key))
+    DescribeEntry(*entry, loop_, message);
 }
 
 void Feed::Changed(uint32_t shard, const std::string& key, bool urgent) { Queue({shard, key}, urgent); }

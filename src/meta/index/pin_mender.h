@@ -1,8 +1,10 @@
-// Brings a holder that has missed a pin, or its end, into line with the others. See journal/pins.md.
+// Brings a holder that has missed a pin, or its end, into line with the entry. See journal/pins.md.
 //
-// An owner learns of a pin from the call that it acknowledges, or from an inventory. When a holder lists
+// An entry learns of a pin from the call that is acknowledged, or from an inventory. When a holder lists
 // something else, the owner makes that call again.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -15,10 +17,8 @@ class PinMender {
   PinMender(Catalog& catalog, ObjectCalls& calls)
       : catalog_(catalog), loop_(catalog.services().loop), calls_(calls) {}
 
-  // Gives a way to answer a client's pin that also notes it, if it succeeds.
-  Respond Noting(const wire::ObjectCall& pin, const Entry& entry, Respond respond);
   // The node has listed its replica, with so much of a pin left.
-  void TakeListing(const Entry& entry, NodeId node, Duration pinned_for);
+  void TakeListing(Entry& entry, NodeId node, Duration pinned_for);
 
  private:
   struct Due {
@@ -34,6 +34,7 @@ class PinMender {
   io::Loop& loop_;
   ObjectCalls& calls_;
   std::deque<Due> due_;
+  absl::flat_hash_set<uint64_t> serials_due_;
   std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
   Lifetime lifetime_;
 };

@@ -212,6 +212,9 @@ bool Standby::Apply(Link& link, const wire::Changes::Change& change, Index& inde
   entry->size = change.size();
   entry->origin = wire::OriginOf(change.unfinished());
   entry->origin.expires_ms = change.expires_ms();
+  entry->pinned_until =
+      change.pinned_ms() != 0 ? loop_.Now() + wire::FromPinMillis(change.pinned_ms()) : kLongAgo;
+  entry->pin_was_ended = change.pin_was_ended();
   entry->copies.clear();
   for (int i = 0; i < change.nodes_size(); ++i) {
     const auto state = static_cast<Copy::State>(change.states()[i]);

@@ -54,10 +54,11 @@ wire::Message AnswerKeeping(Store& store, const wire::Order& order) {
   const Version version = wire::VersionOf(order.version());
   if (store.KeyOf(version) != order.key()) return wire::ResponseMessage(wire::MISS);
   const auto budget = order.has_pin_budget() ? std::optional(order.pin_budget()) : std::nullopt;
-  const Keeping keeping = order.kind() == wire::Order::PIN
-                              ? store.pinning().PinFor(version, wire::FromPinMillis(order.pin_ms()), budget)
-                          : order.kind() == wire::Order::PREFETCH ? store.Prefetch(version)
-                                                                  : store.Locate(version);
+  const Keeping keeping =
+      order.kind() == wire::Order::PIN
+          ? store.pinning().PinFor(version, wire::FromPinMillis(order.pin_ms()), budget, order.pin_shortens())
+      : order.kind() == wire::Order::PREFETCH ? store.Prefetch(version)
+                                              : store.Locate(version);
   if (keeping.outcome == Keeping::kAbsent) return wire::ResponseMessage(wire::MISS);
   if (keeping.outcome == Keeping::kNoRoom)
     return wire::ResponseMessage(wire::BUSY,
@@ -71,7 +72,6 @@ wire::Message AnswerKeeping(Store& store, const wire::Order& order) {
   wire::Message reply = wire::ResponseMessage(keeping.outcome == Keeping::kDone ? wire::OK : wire::QUEUED);
   reply.mutable_response()->set_in_memory(keeping.in_memory);
   reply.mutable_response()->set_pinned_ms(wire::ToPinMillis(keeping.pinned_for));
-  reply.mutable_response()->set_was_pinned(keeping.was_pinned);
   return reply;
 }
 

@@ -22,18 +22,18 @@ uint64_t Store::Pinning::CostOfPin(const Replica& replica) const {
                   overhead * (1 + store_.capacity() / storage::Allowance::BaseFor(store_.capacity())));
 }
 
-Keeping Store::Pinning::PinFor(const Version& version, Duration span, std::optional<uint64_t> budget) {
+Keeping Store::Pinning::PinFor(const Version& version, Duration span, std::optional<uint64_t> budget,
+                               bool shortens) {
   std::lock_guard lock(mutex_);
   EndClientPins();
   Replica* replica = store_.FindPublished(version);
   if (replica == nullptr) return {};
-  const bool was_pinned = replica->client_pinned;
   if (span == 0s) {
     EndClientPin(*replica);
     return store_.KeepingOf(*replica, Keeping::kDone);
   }
   const uint64_t cost = CostOfPin(*replica);
-  if (budget && !was_pinned &&
+  if (budget && !replica->client_pinned &&
       (client_pins_.BytesOf(replica->mark()) + replica->size > *budget ||
        client_pins_.CostTo(replica->mark()) + cost > store_.capacity() / kOneNamespaceOneIn ||
        client_pins_.cost() + cost > store_.capacity() / kAllNamespacesOneIn))
@@ -42,13 +42,12 @@ Keeping Store::Pinning::PinFor(const Version& version, Duration span, std::optio
   const Keeping::Outcome outcome = replica->memory != nullptr ? Keeping::kDone : disk_->Fetch(*replica);
   // One that is on its way is pinned already, so that it stays once it has come.
   if (outcome != Keeping::kNoRoom || !budget) {
+    if (shortens) EndClientPin(*replica);
     AddClientPin(*replica, hooks_.now() + span);
   } else {
     EndClientPin(*replica);
   }
-  Keeping keeping = store_.KeepingOf(*replica, outcome);
-  keeping.was_pinned = was_pinned;
-  return keeping;
+  return store_.KeepingOf(*replica, outcome);
 }
 
 void Store::Pinning::AddClientPin(Replica& replica, Time until) {

@@ -13,9 +13,10 @@ class Store::Pinning {
  public:
   explicit Pinning(Store& store) : store_(store) {}
 
-  // It shortens no pin, but 0 ends one. `budget` limits the namespace's pinned bytes, beside the node's own
-  // limits. Without one, none applies.
-  Keeping PinFor(const Version& version, Duration span, std::optional<uint64_t> budget);
+  // Unless it `shortens`, a longer pin stays, but 0 ends one. `budget` limits the namespace's pinned bytes,
+  // beside the node's own limits. Without one, none applies.
+  Keeping PinFor(const Version& version, Duration span, std::optional<uint64_t> budget,
+                 bool shortens = false);
   Time PinnedUntil(const Replica& visited) const { return client_pins_.Until(visited); }
   // Ends some of the pins whose time has come, and says when the next one's does.
   Time EndExpired();

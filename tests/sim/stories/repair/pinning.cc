@@ -24,6 +24,20 @@ class Pinning : public Story {
     });
   }
 
+  Duration PinnedFor(Program& node, const std::string& key) {
+    return node.node->store().Locate(Latest(key).version).pinned_for;
+  }
+
+  // Begins a story in which the only node has "k" pinned, and on its drive too.
+  void PinFromADisk() {
+    Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+    sim->nodes()[0].media[0].one_write_fails_in = 0;
+    Put("k");
+    for (int i = 0; InMemory("k") > 0; ++i) Put(std::to_string(i));
+    EXPECT_CODE(Pin("k"), kOk);
+    sim->RunFor(20s);  // So that a crash loses nothing that the drive was given.
+  }
+
   void Drain(Program& node) {
     std::optional<Status> drained;
     sim->Drain(0, node, 60s, [&](Status status) { drained = std::move(status); });
@@ -154,7 +168,101 @@ TEST_P(Pinning, ItOutlastsACrashOfEveryHolderInTurnIfTheirDisksHaveTheObject) {
   EXPECT_EQ(InMemory("k"), nodes);
 }
 
-// A known issue. Nothing tells the new owner which of the two holders has missed a call.
+TEST_P(Pinning, AndOneThatWasEndedAndThenMadeAgainIsNotAsLongAsBefore) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  EXPECT_CODE(Pin("k"), kOk);
+  MakeAbsent(sim->nodes()[0]);
+  EXPECT_CODE(Pin("k", 0s), kOk);
+  EXPECT_CODE(Pin("k", 60s), kOk);
+  sim->Resume(sim->nodes()[0]);
+  sim->RunFor(5s);
+  for (Program& node : sim->nodes()) {
+    EXPECT_GT(PinnedFor(node, "k"), 50s);
+    EXPECT_LT(PinnedFor(node, "k"), 60s);
+  }
+}
+
+// With the later seeds the other holder has evicted the object by then.
+TEST_P(Pinning, AnEndedOneStaysEndedThoughItsOwnerDiesWhileAHolderIsAway) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Put("k");
+  EXPECT_CODE(Pin("k"), kOk);
+  MakeAbsent(sim->nodes()[0]);
+  EXPECT_CODE(Pin("k", 0s), kOk);
+  if (GetParam() > 2) Flood();
+  sim->Kill(Owner("k"));
+  sim->RunFor(10s);
+  sim->Resume(sim->nodes()[0]);
+  sim->RunFor(20s);
+  EXPECT_EQ(InMemory("k"), GetParam() > 2 ? 1 : 2);
+  for (Program& node : sim->nodes()) EXPECT_EQ(PinnedFor(node, "k"), 0s);
+}
+
+TEST_P(Pinning, ItOutlastsACrashOfItsOwnerAndItsOnlyHolder) {
+  PinFromADisk();
+  sim->Kill(Owner("k"));
+  Restart(sim->nodes()[0]);
+  sim->RunFor(40s);
+  EXPECT_GT(PinnedFor(sim->nodes()[0], "k"), 50min);
+}
+
+// A known issue. Nothing that had the pin is left.
+TEST_P(Pinning, ButItIsStillLostIfEveryServerCrashesWithThatHolder) {
+  PinFromADisk();
+  sim->Kill(sim->nodes()[0]);
+  RestartMetas();
+  sim->Start(sim->nodes()[0]);
+  sim->RunFor(40s);
+  EXPECT_CODE(Read("k"), kOk);
+  KNOWN_ISSUE(PinnedFor(sim->nodes()[0], "k") > 0s);
+}
+
+TEST_P(Pinning, AnEndWaitsForAHolderThatANewOwnerHasYetToHear) {
+  Begin({.nodes = 3, .node_memory = kMemory});
+  Put("k");
+  EXPECT_CODE(Pin("k"), kOk);
+  Program& late = *Holders("k")[0];
+  sim->Pause(late);
+  RestartMetas();
+  const Call& end = sim->Pin(0, "k", 0s, 60s);
+  sim->RunFor(6s);
+  EXPECT_FALSE(end.ended());
+  sim->Resume(late);
+  EXPECT_CODE(sim->Await(end), kOk);
+  for (Program& node : sim->nodes()) EXPECT_EQ(PinnedFor(node, "k"), 0s);
+}
+
+// Odd seeds pause the holder that refuses, and even ones the other.
+TEST_P(Pinning, ASlowHolderChangesNoRefusal) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  for (const char* key : {"a", "b", "c", "d"}) Put(key), Pin(key);
+  sim->AddNode(kMemory);
+  sim->AwaitServing();
+  Put("both", /*replicas=*/2);
+  Program& slow = sim->nodes()[1 - GetParam() % 2];
+  sim->Pause(slow);
+  const Call& pin = sim->Pin(0, "both", 1h);
+  sim->RunFor(600ms);
+  sim->Resume(slow);
+  EXPECT_CODE(sim->Await(pin), kBusy);
+  sim->RunFor(1s);
+  for (Program& node : sim->nodes()) EXPECT_EQ(PinnedFor(node, "both"), 0s);
+}
+
+TEST_P(Pinning, KeysThatWaitForADeadHolderHoldUpNoOthers) {
+  Begin({.nodes = 2, .replicas = 1, .node_memory = 100 * kMemory});
+  std::vector<std::string> keys;
+  for (int i = 0; i < 200; ++i) Put(keys.emplace_back(std::to_string(i)));
+  sim->Kill(sim->nodes()[0]);
+  std::vector<Result<bool>> outcomes;
+  Client(0).client->PinAsync(keys, 1h, 2s, [&](auto results) { outcomes = std::move(results); });
+  Until([&] { return !outcomes.empty(); });
+  EXPECT_GT(std::ranges::count_if(outcomes, [](const auto& outcome) { return !outcome.ok(); }), 32);
+  for (size_t i = 0; i < outcomes.size(); ++i) EXPECT_EQ(outcomes[i].ok(), !Holders(keys[i]).empty()) << i;
+}
+
+// A known issue. Nothing tells an owner that has no mirror which of the two holders has missed a call.
 TEST_P(Pinning, ButAnEndedOneStillReturnsIfItsShardChangesHandsWhileAHolderIsAway) {
   Begin({.nodes = 2, .node_memory = kMemory});
   Put("k");
