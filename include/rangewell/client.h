@@ -48,8 +48,9 @@ class Client {
   template <typename T>
   using Done = std::function<void(T)>;
 
-  // `address` is a comma-separated list of meta servers (HOST:PORT), of which any one is enough. After
-  // `ID@`, only those of the pool with that id are used.
+  // `address` is a comma-separated list of meta servers (HOST:PORT), which should follow the pool's `ID@`.
+  // Then, or with a token that names the pool, any one is enough. Otherwise each must answer, or be known to
+  // the others.
   static Result<std::unique_ptr<Client>> Connect(std::string_view address, const ClientOptions& options = {});
   ~Client();
 

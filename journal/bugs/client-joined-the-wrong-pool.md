@@ -19,3 +19,21 @@ names swapped, and expected reads to resume. It now expects the refusal, and the
 **Not covered.** Until its own pool has answered once, a client uses the other. It has nothing to tell them apart by.
 A developer, which was a model, retested this on real processes. With its own server paused, a new client read the other pool's bytes, was told that its own object was absent, and had a put acknowledged in the other pool.
 `test_a_client_that_hears_a_second_pool_late_uses_neither` shows that read, before the refusal.
+
+## Not before every address is accounted for
+
+A client without an id now connects only once each of its addresses has answered for one pool, or is in that pool's map: as a member, or among those that left in the last ten minutes, which the map already had for the sake of settings.
+So one dead server keeps no new client out at first, and no protocol changes. Until then the connect is *unavailable*, and names the address.
+
+The doubt is so settled before the first call. The checks after it are deleted: the seeds' timer, their three states, and a flag that every cached lookup read. A server that turns up in another pool later is a stray, as before.
+`up` prints `ID@ADDRESS`, and clients that take its pool by default use that. So does the manual.
+
+| Option | Why not |
+| --- | --- |
+| Require an id | It breaks every plain address, also a single one, which cannot be of two pools |
+| Keep former members in the map for good | A change of the ledger for clients that have a remedy in their address |
+
+**The cost.** A new client without an id or a token is *unavailable* while its list has a silent address that the pool does not know: a typo, another name for a dead server, or a server that has been dead for ten minutes. It used to connect.
+
+**The tests.** `test_nor_does_it_while_its_own_is_silent` replaces `test_a_client_that_hears_a_second_pool_late_uses_neither`, which asserted the wrong read. `test_a_server_that_has_just_left_keeps_no_client_out` holds the other side.
+Two tests that began by connecting past a paused server of another pool now get their stranger after they have connected.

@@ -24,10 +24,10 @@ def connect(
 ) -> "Pool":
     """Connects to a pool, or raises `Unavailable` if none answers within `timeout` seconds.
 
-    `address` is a comma-separated list of meta servers, of which any one is enough. After `ID@`, only those
-    of the pool with that id are used. The default is $RANGEWELL_POOL, or else what a bare `rangewell up`
-    started. The same key in two namespaces names two objects. `threads` is how many move bytes; 0 picks a
-    number to suit the machine.
+    `address` is a comma-separated list of meta servers, which should follow the pool's `ID@`. Then, or with a
+    token that names the pool, any one is enough. Otherwise each must answer, or be known to the others. The
+    default is $RANGEWELL_POOL, or else what a bare `rangewell up` started. The same key in two namespaces
+    names two objects. `threads` is how many move bytes; 0 picks a number to suit the machine.
 
     A pool that has a secret raises `Denied` without a `token` or a `token_file`, whose defaults are
     $RANGEWELL_TOKEN and $RANGEWELL_TOKEN_FILE. `tls_ca_file` ($RANGEWELL_TLS_CA) turns TLS on, and holds the
@@ -51,8 +51,10 @@ def _local_pool_address() -> str:
     folder = Path(os.environ.get("TMPDIR") or "/tmp", f"rangewell-{os.getuid()}")
     try:
         if folder.lstat().st_uid == os.getuid():
-            return str(json.loads((folder / "cluster.json").read_text())["address"])
-    except (FileNotFoundError, ValueError, KeyError, TypeError):
+            cluster = json.loads((folder / "cluster.json").read_text())
+            named = int(cluster.get("pool_id", "0"), 16) != 0
+            return f"{cluster['pool_id']}@{cluster['address']}" if named else str(cluster["address"])
+    except (FileNotFoundError, ValueError, KeyError, TypeError, AttributeError):
         pass
     raise Unavailable(
         "no local pool is running; give an address, or start one with `rangewell up`. "

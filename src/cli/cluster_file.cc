@@ -49,6 +49,10 @@ Result<fs::path> PoolFolder(const std::string& dir) {
   return folder;
 }
 
+std::string Cluster::AddressForClients() const {
+  return pool_id != 0 ? FormatPoolId(pool_id) + "@" + address : address;
+}
+
 fs::path ClusterFile(const fs::path& folder) { return folder / "cluster.json"; }
 
 fs::path PlanFile(const fs::path& folder) { return folder / "starting.json"; }

@@ -25,6 +25,8 @@ struct Cluster {
   uint64_t pool_id = 0;  // 0 if the file is an earlier release's.
   std::vector<Member> processes;
   Member custodian;  // Of all the nodes. It has no port.
+
+  std::string AddressForClients() const;  // With the id.
 };
 
 // `dir` as an absolute path without links, or if it is empty the default folder, which must be this user's

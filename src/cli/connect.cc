@@ -14,7 +14,7 @@ Result<std::string> LocalPoolAddress() {
   const auto folder = PoolFolder("");
   if (!folder.ok()) return folder.status();
   const Result<Cluster> cluster = ReadCluster(*folder);
-  if (cluster.ok()) return cluster->address;
+  if (cluster.ok()) return cluster->AddressForClients();
   if (cluster.status().code() != Code::kMiss) return cluster.status();
   return Status(Code::kUnavailable,
                 "no local pool is running; start one with `rangewell up`, or give --pool or RANGEWELL_POOL");

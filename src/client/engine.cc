@@ -136,8 +136,11 @@ void Engine::Reject(std::type_identity_t<T> answer, Done<T> done) {
 }
 
 void Engine::Reach(Duration timeout, Done<Status> done) {
-  context_->meta_loop().Post(
-      [this, timeout, done = std::move(done)] { context_->router.Reach(Bounded(timeout), done); });
+  context_->meta_loop().Post([&router = context_->router, timeout, done = std::move(done)] {
+    router.Reach(Bounded(timeout), [&router, done](const Status& reached) {
+      done(reached.ok() ? router.CheckOnePoolIsMeant() : reached);
+    });
+  });
 }
 
 void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,

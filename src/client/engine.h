@@ -40,7 +40,7 @@ class Engine {
   // released, which must be before it is destroyed.
   void EndCalls();
 
-  // Succeeds as soon as one meta server has answered.
+  // Succeeds as soon as one meta server has answered, and its pool must be the one that was meant.
   void Reach(Duration timeout, Done<Status> done);
 
   void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,

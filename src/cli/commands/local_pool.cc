@@ -72,8 +72,7 @@ class LocalPool {
   bool resumed() const { return resumed_; }
   // What to tell the user, if the pool runs but cannot serve all that it has until they decide.
   const std::string& needs_order() const { return needs_order_; }
-  uint64_t id() const { return cluster_.pool_id; }
-  const std::string& address() const { return cluster_.address; }
+  std::string address() const { return cluster_.AddressForClients(); }
   const launch::PoolKeys& keys() const { return keys_; }
 
   void Detach() {
@@ -315,10 +314,10 @@ Status Up(const UpOptions& options) {
   }
   const std::string down = options.dir.empty() ? "rangewell down" : "rangewell down --dir " + options.dir;
   fmt::print(
-      "Serving at {}\n  nodes: {} of {}   replicas: {}   meta servers: {}   ledger: {}   id: {}\n"
+      "Serving at {}\n  nodes: {} of {}   replicas: {}   meta servers: {}   ledger: {}\n"
       "  cluster.json and the logs are in {}\n  Stop it with {}`{}`\n",
       pool.address(), options.nodes, FormatSize(options.memory), options.replicas, options.metas,
-      options.ledger, FormatPoolId(pool.id()), folder->string(), options.detach ? "" : "Ctrl-C or ", down);
+      options.ledger, folder->string(), options.detach ? "" : "Ctrl-C or ", down);
   if (pool.resumed()) fmt::print("  This resumes the pool that was in that folder\n");
   if (options.secure)
     fmt::print("  Clients need a token: export RANGEWELL_TOKEN_FILE={}\n", pool.keys().token);

@@ -49,7 +49,6 @@ Resolver::Resolver(transfer::ConnectionPool& connections, Router& router, Tallie
       renewal_timer_(loop_.NewTimer()) {}
 
 PlacementPtr Resolver::Cached(const std::string& key, Time began) {
-  if (router_.given_two_pools()) return nullptr;
   auto [placement, renew] = cache_.Use(key, began);
   if (renew) {
     loop_.Post([this, key] {
@@ -110,7 +109,6 @@ void Resolver::StartRound(Entry& entry) {
   search.no_ledger = false;
   search.owners_denial = {};
 
-  if (router_.given_two_pools()) return Settle(entry, Status(Code::kUnavailable, router_.TwoPoolsMessage()));
   auto [owner, standby, former_standby] = router_.RouteFor(key);
   search.owner = owner;
   search.standby = standby;

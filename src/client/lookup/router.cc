@@ -28,7 +28,6 @@ constexpr Duration kMaxTimeBetweenFetches = 500ms;
 // A server that refuses connections is left alone for a share of the time for which it has.
 constexpr int kSilencesPerRedialPause = 4;
 constexpr Duration kLongestRedialPause = 200ms;
-constexpr Duration kCheckSeedsEvery = 1s;
 constexpr size_t kMaxFormerMembers = 16;
 constexpr size_t kInformants = 2;
 // A server that has been silent this long would have been replaced if it had failed, unless the ledger is
@@ -50,13 +49,10 @@ Router::Router(io::Loop& loop, access::CredentialsPtr credentials, PoolAddress a
     : loop_(loop),
       credentials_(std::move(credentials)),
       named_pool_(address.pool_id),
-      seeds_(std::move(address.servers)) {
-  if (named_pool_ != 0) return;
-  for (const std::string& seed : seeds_) doubtful_seeds_[seed] = Seed::kUnheard;
-}
+      seeds_(std::move(address.servers)) {}
 
 Router::Route Router::RouteFor(uint64_t key_hash) const {
-  if (routes_.empty() || given_two_pools()) return {};
+  if (routes_.empty()) return {};
   const uint32_t shard = ShardOf(key_hash, routes_.size());
   std::optional<Route>& route = routes_[shard];
   if (route) return *route;
@@ -213,8 +209,6 @@ void Router::Unheard(std::string reason, const Answered& done) {
 }
 
 void Router::AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Listed listed) {
-  if (given_two_pools())
-    return done(wire::ResponseMessage(wire::UNAVAILABLE, TwoPoolsMessage()).response(), true);
   wire::Caller* server = RouteFor(key_hash).owner;
   if (server == nullptr) return Unheard("no meta server is known to own the key", done);
   const bool forwarded = Avoids(*server) && !WaysRound(*server).empty();
@@ -242,32 +236,28 @@ void Router::AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Lis
       });
 }
 
-// The pool that answered first may be the wrong one, so a silent seed is asked until it says where it
-// belongs.
-void Router::CheckSeeds() {
-  if (doubtful_seeds_.empty() || (seed_timer_ && seed_timer_->pending())) return;
-  if (!seed_timer_) seed_timer_ = loop_.NewTimer();
-  seed_timer_->Set(loop_.Now() + kCheckSeedsEvery, [this] {
-    for (const auto& [address, seed] : doubtful_seeds_)
-      FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
-    CheckSeeds();
-  });
-}
-
-// A server that no node has come to makes no pool.
-void Router::NoteSeed(const std::string& address, const wire::Message& answer) {
-  const auto seed = doubtful_seeds_.find(address);
-  if (seed == doubtful_seeds_.end() || answer.unproven() || answer.map().shards().empty()) return;
-  const wire::PoolMap& theirs = answer.map();
-  if (!proven_ || theirs.pool_id() == map_.pool_id()) return VouchFor(address);
-  seed->second = Seed::kInAnotherPool;
-  given_two_pools_ = true;
-}
-
-void Router::VouchFor(const std::string& address) {
-  if (doubtful_seeds_.erase(address) == 0) return;
-  given_two_pools_ = std::ranges::any_of(
-      doubtful_seeds_, [](const auto& seed) { return seed.second == Seed::kInAnotherPool; });
+Status Router::CheckOnePoolIsMeant() const {
+  if (named_pool_ != 0) return {};
+  if (stranger_ != 0) return {Code::kInvalid, TwoPoolsMessage()};
+  std::set<uint64_t> pools;
+  for (const std::string& seed : seeds_) {
+    const auto has_seed = [&](const auto& servers) {
+      return std::ranges::count(servers, seed, &wire::Member::address) > 0;
+    };
+    const auto answered = pool_at_.find(seed);
+    if (has_seed(map_.members()) || has_seed(map_.departed())) {
+      pools.insert(map_.pool_id());
+    } else if (answered != pool_at_.end()) {
+      pools.insert(answered->second);
+    } else {
+      return {
+          Code::kUnavailable,
+          fmt::format("no meta server answers at {}, which the others do not know, so it may be of another "
+                      "pool: take it out of the address, or name your pool there, as in ID@{}",
+                      seed, fmt::join(seeds_, ","))};
+    }
+  }
+  return pools.size() > 1 ? Status(Code::kUnavailable, TwoPoolsMessage()) : Status();
 }
 
 // An idle client would otherwise not hear of new servers, and all that it knows might leave. If every server
@@ -371,13 +361,10 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
   };
   std::vector<std::string> servers = KnownServers();
   auto attempt = std::make_shared<Attempt>(Attempt{servers, std::move(done)});
-  const bool connecting = routes_.empty();  // Afterwards the status helps to find the mistake.
   for (const std::string& address : servers) {
     wire::Caller& server = CallerFor(address);
-    FetchMap(server, timeout, [this, attempt, &server, connecting](bool answered) {
+    FetchMap(server, timeout, [this, attempt, &server](bool answered) {
       if (!attempt->done) return;
-      if (connecting && (stranger_ != 0 || given_two_pools()))
-        return std::exchange(attempt->done, nullptr)({Code::kInvalid, TwoPoolsMessage()});
       attempt->waiting.erase(std::ranges::find(attempt->waiting, server.address()));
       const bool last = attempt->waiting.empty();
       const bool rest_are_members = std::ranges::all_of(attempt->waiting, [&](const std::string& address) {
@@ -390,12 +377,12 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
       }
       if (attempt->patience) return (proven_ && rest_are_members) || last ? attempt->Succeed() : void();
       std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
-      const auto other = other_pools_.find(server.address());
-      if (other != other_pools_.end()) {
+      const auto other = pool_at_.find(server.address());
+      if (other != pool_at_.end()) {
         error = fmt::format("it is of the pool {}, not {}", FormatPoolId(other->second),
                             FormatPoolId(named_pool_));
       }
-      attempt->all_of_other_pools &= other != other_pools_.end();
+      attempt->all_of_other_pools &= other != pool_at_.end();
       attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
       attempt->denied |= server.denied();
       if (!last) return;
@@ -437,14 +424,13 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     bool answered = answer != nullptr && answer->has_map();
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
-    other_pools_.erase(server.address());
+    pool_at_.erase(server.address());
     if (!answered) return done(false);
-    if (const uint64_t pool = answer->map().pool_id(); named_pool_ != 0 && pool != 0 && pool != named_pool_) {
-      other_pools_[server.address()] = pool;
+    const uint64_t pool = pool_at_[server.address()] = answer->map().pool_id();
+    if (named_pool_ != 0 && pool != 0 && pool != named_pool_) {
       std::erase(former_members_, server.address());
       return done(false);
     }
-    NoteSeed(server.address(), *answer);
     if (!proven_ || SamePool(answer->map(), map_)) {
       if (!answer->unconfirmed() && !answer->unproven()) ledger_seen_ = std::max(ledger_seen_, asked);
       Adopt(*answer);
@@ -515,10 +501,6 @@ void Router::Adopt(wire::Message& message) {
   const wire::PoolMap before = std::exchange(map_, std::move(map));
   for (const wire::Member& member : map_.members()) CallerFor(member.address());
   ChooseInformants();
-  if (proven_) {
-    for (const wire::Member& member : map_.members()) VouchFor(member.address());
-  }
-  CheckSeeds();
   routes_.assign(map_.shards_size(), std::nullopt);
   if (!SamePool(before, map_)) former_members_.clear();
   for (const wire::Member& member : before.members()) {

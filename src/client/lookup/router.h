@@ -1,7 +1,6 @@
 // Knows the meta servers, and which of them owns and stands by for each key. Lives on the first loop.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -28,11 +27,6 @@ class Router {
   // Here and below, a shard's number will do for the hash of a key in it.
   Route RouteFor(uint64_t key_hash) const;
   Route RouteFor(const std::string& key) const { return RouteFor(StableHash(key)); }
-
-  // Whether the servers that the client was given have turned out to be of two pools. It cannot tell which
-  // was meant, so there is no route, and nothing cached may be used. Any thread may ask.
-  bool given_two_pools() const { return given_two_pools_.load(std::memory_order_relaxed); }
-  std::string TwoPoolsMessage() const;
 
   // Caller::Call, which also notices when the server has a different map, and goes through another server if
   // this one has long been out of reach, or its handshake fails.
@@ -65,6 +59,9 @@ class Router {
   // Fetches the map from whichever known server answers first. If that is not proven, or does not list
   // the rest, it waits a moment for them.
   void Reach(Duration timeout, std::function<void(Status)> done);
+  // For a client that has reached a pool, and has yet to use it. Unless it was given an id, the pool that has
+  // answered may be the wrong one for as long as any of the addresses could be another's.
+  Status CheckOnePoolIsMeant() const;
 
   wire::Caller& CallerFor(const std::string& address);
   const wire::PoolMap& map() const { return map_; }
@@ -92,9 +89,7 @@ class Router {
   void NoteFormerMember(const std::string& address);
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   void ChangePool(wire::Message& other, io::Callback done);
-  void CheckSeeds();
-  void NoteSeed(const std::string& address, const wire::Message& answer);
-  void VouchFor(const std::string& address);
+  std::string TwoPoolsMessage() const;
   void ChooseInformants();
   void KeepInTouch();
   wire::Message MapCall(const wire::Caller& server) const;
@@ -105,12 +100,7 @@ class Router {
   const access::CredentialsPtr credentials_;
   const uint64_t named_pool_;  // By the address, or 0.
   const std::vector<std::string> seeds_;
-  std::map<std::string, uint64_t> other_pools_;  // The servers that last answered for another than that.
-  // The seeds that have never been seen in the client's pool. One that leaves it later is just a stray.
-  enum class Seed { kUnheard, kInAnotherPool };
-  std::map<std::string, Seed> doubtful_seeds_;
-  std::atomic<bool> given_two_pools_ = false;
-  std::unique_ptr<io::Timer> seed_timer_;
+  std::map<std::string, uint64_t> pool_at_;  // For each server whose last fetch was answered.
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;
   std::deque<std::string> former_members_;  // The latest to have left the map, which may come back.

@@ -19,62 +19,61 @@ def test_a_client_that_is_given_two_pools_does_not_connect(start_pool):
     ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
 
     def refused() -> bool:
-        try:
-            rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE).close()
-        except ValueError as error:
-            return "different pools" in str(error)
-        return False
+        with pytest.raises((ValueError, rangewell.Unavailable)) as refusal:
+            rangewell.connect(f"{ours.address},{theirs.address}", timeout=1)
+        return refusal.type is ValueError and "different pools" in str(refusal.value)
 
-    eventually(refused)  # A server that is very slow to answer is not waited for.
+    eventually(refused)
 
 
-def refuses(pool: rangewell.Pool) -> bool:
-    try:
-        pool.read("k0")
-    except TRANSIENT as error:
-        return "different pools" in str(error)
-    return False
-
-
-@pytest.mark.parametrize(("stop", "start"), [("pause", "resume"), ("kill", "restart")])
-def test_a_client_that_hears_a_second_pool_late_uses_neither(
-    start_pool: Callable[..., LocalPool], stop: str, start: str
-) -> None:
+@pytest.mark.parametrize("stop", ["pause", "kill"])
+def test_nor_does_it_while_its_own_is_silent(start_pool: Callable[..., LocalPool], stop: str) -> None:
     ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
-    objects = fill(theirs, count=1)
     getattr(ours, stop)("meta:0")
-    with rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE) as pool:
-        pool.read("k0", timeout=PATIENCE)  # Its placement is now cached.
-        getattr(ours, start)("meta:0")
-        eventually(lambda: refuses(pool))
-        for call in pool.read, pool.stat, pool.remove, lambda _: pool.put("new", b"private"):
-            with pytest.raises(rangewell.Unavailable, match="different pools"):
-                call("k0")
-    with theirs.connect() as pool:
-        assert pool.stat_many(["new"], timeout=PATIENCE) == [None]
-        assert pool.read("k0", timeout=PATIENCE) == objects["k0"]
+
+    def refused() -> bool:
+        with pytest.raises(rangewell.Unavailable) as refusal:
+            rangewell.connect(f"{ours.address},{theirs.address}", timeout=1)
+        return f"no meta server answers at {ours.address}" in str(refusal.value)
+
+    eventually(refused)
+    rangewell.connect(f"{theirs.id}@{ours.address},{theirs.address}", timeout=PATIENCE).close()
+
+
+def test_a_server_that_has_just_left_keeps_no_client_out(start_pool: Callable[..., LocalPool]) -> None:
+    cluster = start_pool(nodes=1, replicas=1, metas=2)
+    with cluster.connect() as pool:
+        eventually(lambda: len(pool.status()["metas"]) == 2, despite=TRANSIENT)
+        cluster.kill("meta:1")
+        cluster.connect().close()
+        eventually(lambda: len(pool.status()["metas"]) == 1, despite=TRANSIENT)
+    cluster.connect().close()
+
+
+def give_address_to(theirs: LocalPool, ours: LocalPool) -> None:
+    """Our second meta server comes back as one of their pool."""
+    ours.terminate("meta:1")
+    argv, other_argv = ours.processes["meta:1"]["argv"], theirs.processes["meta:0"]["argv"]
+    argv[argv.index("--ledger") + 1] = other_argv[other_argv.index("--ledger") + 1]
+    argv[argv.index("--pool-id") + 1] = theirs.id
+    ours.restart("meta:1")
+    with theirs.connect() as other:
+        eventually(
+            lambda: sum(meta["shards"] > 0 for meta in other.status()["metas"]) == 2, despite=TRANSIENT
+        )
 
 
 @pytest.mark.parametrize("stop", ["kill", "terminate"])
 def test_a_client_stays_with_its_pool_while_that_is_down(start_pool, stop):
-    ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
+    ours, theirs = start_pool(nodes=1, replicas=1, metas=2), start_pool(**SMALL)
     objects = fill(ours, count=1)
-    theirs.pause("meta:0")
-    with rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE) as pool:
-        theirs.resume("meta:0")
-        theirs.await_ready()
+    with ours.connect() as pool:
+        give_address_to(theirs, ours)
         getattr(ours, stop)("meta:0")
         for _ in range(8):
             with pytest.raises(TRANSIENT):
                 pool.read("k0", timeout=0.25)
         ours.restart("meta:0")
-        eventually(lambda: refuses(pool))
-
-        theirs.kill("meta:0", "node:0")  # Mending its ledger ends the doubt.
-        argv, own_argv = theirs.processes["meta:0"]["argv"], ours.processes["meta:0"]["argv"]
-        argv[argv.index("--ledger") + 1] = own_argv[own_argv.index("--ledger") + 1]
-        theirs.set_id(ours.id)
-        theirs.restart("meta:0")
         assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]
 
 
@@ -139,13 +138,10 @@ def test_a_standby_mirrors_nothing_of_an_owner_that_comes_back_in_another_pool(s
 
 
 def test_a_connected_client_still_gives_its_status_once_it_has_heard_another_pool(start_pool):
-    ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
+    ours, theirs = start_pool(nodes=1, replicas=1, metas=2), start_pool(**SMALL)
     with ours.connect() as pool:
         own = eventually(pool.status, despite=TRANSIENT)["pool_id"]
-    theirs.pause("meta:0")
-    with rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE) as pool:
-        theirs.resume("meta:0")
-        theirs.await_ready()
+        give_address_to(theirs, ours)
         for _ in range(5):  # Each asks every server.
             assert eventually(pool.status, despite=TRANSIENT)["pool_id"] == own
 

@@ -127,7 +127,7 @@ def test_any_one_meta_server_is_enough(shared_pool, namespace, pool):
     for key in keys:
         pool.put(key, b"x")
     for address in shared_pool.address.split(","):
-        with rangewell.connect(f"127.0.0.1:1,{address}", namespace) as client:
+        with rangewell.connect(f"{shared_pool.id}@127.0.0.1:1,{address}", namespace) as client:
             assert all(client.stat_many(keys))
 
 
