@@ -334,7 +334,15 @@ void Roster::Send(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_
   order.set_id(on_response ? ++last_order_ : 0);
   node.channel->Send(order);
   ++node.orders_sent;
-  if (on_response) node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
+  if (!on_response) return;
+  if (const auto kind = order.order().kind(); kind == wire::Order::REPAIR || kind == wire::Order::VACATE) {
+    ++node.queued_orders;
+    on_response = [&node, answered = std::move(on_response)](wire::Response* response) {
+      --node.queued_orders;
+      answered(response);
+    };
+  }
+  node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
 }
 
 void Roster::Repaired(NodeInfo& node, wire::Answer answer) {

@@ -85,6 +85,7 @@ struct NodeInfo {
   int repairs_failed = 0;      // In a row.
   Time doubted_at = kLongAgo;  // It last showed then that it fails its repairs, or is slow with them.
   std::map<uint64_t, OnResponse> orders = {};
+  size_t queued_orders = 0;  // Those of them that wait in its queue of repairs, and hold no other up.
   uint64_t orders_sent = 0;  // Also those that get no answer.
   PendingUses pending_uses = {};
 
@@ -103,7 +104,7 @@ struct NodeInfo {
   bool congested() const { return up() && channel->queued_bytes() > kMiB; }
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
   // stream, in either direction, until the heartbeats in it were late.
-  bool backlogged() const { return orders.size() >= 128 || congested(); }
+  bool backlogged() const { return orders.size() >= queued_orders + 128 || congested(); }
   // Other nodes are then given repairs first.
   bool doubted(Time now) const { return now < doubted_at + kDoubtedFor; }
   Incarnation incarnation() const { return heartbeat.incarnation(); }
