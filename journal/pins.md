@@ -47,8 +47,8 @@ Holders and owner each decided whether an object was pinned, which [broke three 
 
 ## Keeping it
 
-The policy's `must_stay` would have been one line. But each search would pass over every pinned replica under the lock that reads need. A pinned replica leaves the policy instead, which also makes it no spare and keeps it from the disks.
-A read does nothing new. Pins end lazily, when a put, a pin or a quota next looks.
+The policy's `must_stay` would have been one line. But each search would pass over every pinned replica under the lock that reads need. A pinned replica leaves the policy instead, which also keeps it from the disks. At first that made it no spare too, [which was a bug](bugs/ended-pins-left-two-last-copies.md).
+A read does nothing new.
 
 ## The budget
 

@@ -51,3 +51,5 @@ Growth needs address space that was reserved at the start, since pages are numbe
 
 - A step copies up to one slab on an I/O thread while puts wait, as passing a slab to another namespace does. In one run, with three nodes of 1 GiB and the clients on three cores of a very busy machine, a shrink to 200 MiB moved 424 replicas of 1 MiB in 1.5 s. Reads' p99 was 13 ms meanwhile, and 0.7 ms before. None failed. No quiet machine has timed it.
 - The size does not outlast a restart.
+
+[One way to make room](making-room.md) has what changed later: the slabs' lengths, the allowance, and the room of a node that is shrinking.

@@ -5,6 +5,8 @@
 namespace rangewell::meta {
 
 void Shard::CallAbout(const wire::ObjectCall& call, const Respond& respond) {
+  if (call.kind() >= wire::ObjectCall::MOVE && !moves_.HasLeaverReported(call))
+    return respond(wire::ResponseMessage(wire::QUEUED, "the node has yet to report"));
   AskAbout(call.key());
   Entry* entry = catalog_.Find(call.key());
   if (entry != nullptr && entry->phase == Entry::kLive &&

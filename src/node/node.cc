@@ -67,7 +67,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
            .on_stale_lease = [this, &first_loop] { first_loop.Post([this] { owner_links_->RenewLease(); }); },
            .on_frequent_read = [this,
                                 &first_loop] { first_loop.Post([this] { owner_links_->ReportUsesSoon(); }); },
-           .may_grow_to = config.may_grow_to},
+           .may_grow_to = config.may_grow_to,
+           .on_resized = [this,
+                          &first_loop] { first_loop.Post([this] { owner_links_->SendHeartbeats(); }); }},
           config.eviction_policy),
       egress_(first_loop) {}
 

@@ -46,7 +46,10 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolic
                  std::lock_guard lock(mutex_);
                  NoteLoss({.key = relay.options().key, .version = relay.options().version, .relay = true});
                },
-           .compact = [this](std::string_view name_space) { return room_maker_->Compact(name_space); }}) {}
+           .allocate =
+               [this](std::string_view name_space, size_t count, PageRuns& pages) {
+                 return room_maker_->TakeForRelay(name_space, count, pages);
+               }}) {}
 
 Store::~Store() {
   if (disk_) disk_->tier().Stop();
@@ -69,7 +72,7 @@ void Store::SetIncarnation(Incarnation incarnation) {
 ObjectRef Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   if (adopting_) return nullptr;
   const size_t page_count = arena_->PagesFor(size);
-  if (!room_maker_->Admit({version, cause}, page_count)) return nullptr;
+  if (!room_maker_->Admit({version, cause}, NamespaceOf(key), page_count)) return nullptr;
   auto object = std::make_shared<StoredObject>(arena_, PageRuns(), size, std::string(NamespaceOf(key)));
   Replica::Ptr record = Replica::Make(key, version);
   record->size = size;
@@ -253,7 +256,7 @@ Keeping Store::Prefetch(const Version& version) {
   replica->last_used = hooks_.now();
   ReturnToPolicy(*replica);
   if (InPolicy(*replica)) policy_->Touch(*replica, replica->last_used);
-  return KeepingOf(*replica, replica->memory != nullptr ? Keeping::kDone : disk_->Fetch(*replica));
+  return KeepingOf(*replica, disk_ ? disk_->Prefetch(*replica) : Keeping::kDone);
 }
 
 void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers,

@@ -104,6 +104,7 @@ class Store {
     std::function<void()> on_stale_lease = [] {};                        // See SpareOffers::IsInTouch.
     std::function<void()> on_frequent_read = [] {};                      // See UseReports::NoteRead.
     std::function<Status(uint64_t memory)> may_grow_to = {};
+    std::function<void()> on_resized = [] {};  // It has other room than its owners have been told.
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -150,7 +151,7 @@ class Store {
     std::vector<std::weak_ptr<StoredObject>> objects = {};  // There should be room once all have gone.
   };
   // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
-  // For a repair it gives up no replica: see RoomMaker::OfferForRepair.
+  // RoomMaker says what it may give up.
   bool Grow(const Version& version, StoredObject& object, uint64_t bytes,
             Arrival::Cause cause = Arrival::kPut, Awaited* awaited = nullptr);
   // How much a write may take before it has sent anything like it. All such advances together stay small.

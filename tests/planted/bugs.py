@@ -13,7 +13,7 @@ class Bug(NamedTuple):
 DOUBLE_SHED = Bug(
     "a double shed: the keeper sheds its replica as it says yes",
     "src/node/store/spare_offers.cc",
-    "return replica->keeper == 0 && !next_victim",
+    "return !next_victim",
     """if (!next_victim) return store_.Lose(*index_.Find(spare.version), ReplicaEvent::kShed), true;
     return false""",
 )
@@ -539,9 +539,9 @@ BUGS = [
     ),
     Bug(
         "room: a promotion saves as a put does",
-        "src/node/store/disk.cc",
+        "src/node/store/disk_promotions.cc",
         "SaveAhead({copy.version}, page_count, kForCopy)",
-        "SaveAhead({copy.version}, page_count, kForPut)",
+        "SaveAhead({copy.version}, page_count, storage::DiskTier::Saving::kForPut)",
     ),
     Bug(
         "room: a busy relay outlasts replicas",
@@ -569,9 +569,9 @@ BUGS = [
     ),
     Bug(
         "a repair that evicts any replica in place of a spare",
-        "src/node/store/room_maker.cc",
-        "if (before.free >= bytes || before.with_spares < bytes) return false;",
-        """if (before.free >= bytes || before.with_spares < bytes) return false;
+        "src/node/store/room_maker_copies.cc",
+        "if (before.with_spares < bytes) return false;",
+        """if (before.with_spares < bytes) return false;
         if (index_.any()->published())
           store_.Lose(*index_.any(), ReplicaEvent::kEvicted, {repaired, Arrival::kRepair});
         return false;""",
@@ -664,8 +664,8 @@ BUGS = [
     Bug(
         "a spare that vouches for another",
         "src/node/store/spare_offers.cc",
-        "return replica->keeper == 0 && !next_victim",
-        "return !next_victim",
+        "if (replica->keeper != 0 || replica->BeingRead",
+        "if (replica->BeingRead",
     ),
     Bug(
         "a spare of a put that named its number of replicas",
@@ -742,7 +742,7 @@ BUGS = [
     Bug(
         "disks: an object in use leaves memory for a drive that has failed",
         "src/node/store/disk.cc",
-        "copy && !copy->log.resting() && !copy->log.failing() &&",
+        "copy && copy->log.works() &&",
         "copy &&",
     ),
     Bug(

@@ -23,10 +23,13 @@ std::vector<NodeInfo*> Moves::Staying(const Entry& entry, NodeId leaver) const {
   return staying;
 }
 
+bool Moves::HasLeaverReported(const wire::ObjectCall& call) const {
+  const NodeInfo* leaver = services_.roster.Find(call.node());
+  return leaver != nullptr && catalog_.attached(leaver->id);
+}
+
 void Moves::Handle(const wire::ObjectCall& call, Entry& entry, const Respond& respond) {
   NodeInfo* leaver = services_.roster.Find(call.node());
-  if (leaver == nullptr || !catalog_.attached(leaver->id))
-    return respond(Later("the node has yet to report"));
   Copy* copy = entry.CopyOn(leaver->id);
   if (copy == nullptr || copy->state != Copy::kHeld) return respond(wire::ResponseMessage(wire::MISS));
   if (std::ranges::any_of(entry.copies, &Copy::vacating)) return respond(Later("a holder is giving it up"));
@@ -98,7 +101,7 @@ void Moves::End(Entry* entry, NodeId leaver, const wire::Response* response, con
     reconciler_.Review(*entry);
   }
   const bool settled =
-      Confirms(response) || (response != nullptr && response->answer() == wire::BUSY);  // Pinned.
+      Confirms(response) || (response != nullptr && response->answer() == wire::BUSY);  // It must keep it.
   respond(settled ? wire::ResponseMessage(response->answer()) : Later("the node has not given it up yet"));
 }
 

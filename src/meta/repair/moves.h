@@ -11,8 +11,10 @@ class Moves {
   Moves(Catalog& catalog, Reconciler& reconciler)
       : catalog_(catalog), reconciler_(reconciler), services_(catalog.services()) {}
 
-  // The entry is readable. Answers OK once the node has given its replica up, MISS if it has none, and BUSY
-  // if there is nowhere for it to go.
+  // Until it has, no answer may be final, least of all a miss: the node would drop what it could not move.
+  bool HasLeaverReported(const wire::ObjectCall& call) const;
+  // It has, and the entry is readable. Answers OK once the node has given its replica up, MISS if it has
+  // none, and BUSY if there is nowhere for it to go.
   void Handle(const wire::ObjectCall& call, Entry& entry, const Respond& respond);
 
  private:

@@ -107,7 +107,8 @@ void Orders::Handle(Link& link, uint64_t id, const wire::Order& order) {
   }
 }
 
-// QUEUED says that only this replica is pinned, and BUSY that it is pinned and would have been evicted.
+// QUEUED says that only this replica is pinned, and BUSY that it is pinned and would have been evicted,
+// or that no other is sound.
 void Orders::Vacate(Link& link, uint64_t id, const wire::Order& order) {
   const Version version = wire::VersionOf(order.version());
   const auto done = [this, &link, id, version](wire::Answer outcome) {

@@ -44,6 +44,7 @@ class OwnerLinks {
   void ReportUses() { reports_.SendUses(ObjectReports::Uses::kAsk); }
   void ReportUsesSoon() { reports_.SendFrequentUsesSoon(); }
   void RenewLease();
+  void SendHeartbeats();
   RelayPuller& relay_puller() { return orders_.relay_puller(); }
   Trimmer& trimmer() { return trimmer_; }
   Shedder& shedder() { return shedder_; }
@@ -58,7 +59,6 @@ class OwnerLinks {
   void BeatIn(Duration pause);
   bool MayRest() const;
   wire::Message Heartbeat() const;
-  void SendHeartbeats();
   void SendHeartbeat(Link& link);
   void SendHeartbeat(Link& link, wire::Message& message);
   bool AsksPollOf(const Link& link);

@@ -143,10 +143,10 @@ std::vector<std::shared_ptr<PartialCopy>> RelayCache::Allocate(
 bool RelayCache::TakePages(std::string_view name_space, size_t count, PageRuns& pages) {
   size_t most = arena_->page_count() / kMaxOfMemory;
   if (count > std::min(most, pages_ + arena_->free_pages())) return false;
-  while (pages_ + count > most || !arena_->Allocate(name_space, count, pages)) {
-    if (pages_ + count <= most && hooks_.compact(name_space)) continue;
+  while (pages_ + count > most) {
     if (!Shed()) return false;
   }
+  if (!hooks_.allocate(name_space, count, pages)) return false;
   pages_ += count;
   return true;
 }

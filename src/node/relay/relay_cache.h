@@ -18,8 +18,8 @@ class RelayCache {
   struct Hooks {
     std::function<void(const Version&)> wanted;  // The relay has parts to be pulled.
     std::function<void(const Relay&)> lost;      // It went without its owner's asking.
-    // Tries to put free pages within that version's reach, and says whether it did.
-    std::function<bool(std::string_view name_space)> compact = [](std::string_view) { return false; };
+    // Appends that many pages, or none, at the cost only of idle relays.
+    std::function<bool(std::string_view name_space, size_t count, PageRuns& pages)> allocate;
   };
 
   // A relay that nobody is waiting for displaces only one that has been idle this long. Otherwise, with more

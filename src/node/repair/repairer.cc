@@ -2,7 +2,6 @@
 
 #include "base/limits.h"
 #include "node/store/resizer.h"
-#include "node/store/room_maker.h"
 #include "node/store/spare_offers.h"
 #include "wire/fields.h"
 
@@ -99,6 +98,7 @@ void Repairer::Vacate() {
   const Job& job = jobs_.front();
   copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
     if (!all_present) return GiveUpOnSources();
+    if (copy_->roll_call->all_in_doubt()) return Finish(wire::BUSY);
     if (jobs_.front().evicts)
       return Finish(store_.resizer().GiveUp(jobs_.front().version) ? wire::OK : wire::BUSY);
     // Its owner then has the others pin theirs.
@@ -116,19 +116,20 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
   if (!manifest) return copy_->search->all_lack_it() ? Finish(wire::MISS) : GiveUpOnSources();
   copy_->manifest = std::move(manifest);
   copy_->found = connections_.loop().Now();
-  MakeRoom();
+  copy_->object = store_.Begin(job.key, job.version, copy_->manifest->size(), Arrival::kRepair);
+  copy_->object ? MakeRoom() : Finish(wire::MISS);
 }
 
 void Repairer::MakeRoom() {
-  const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
   const Time now = connections_.loop().Now();
-  if (store_.room_maker().OfferForRepair(jobs_.front().version, needed) &&
-      now < copy_->found + kAwaitRoomFor) {
-    if (!copy_->awaits_room) copy_->awaits_room = connections_.loop().NewTimer();
-    return copy_->awaits_room->Set(now + kLookForRoomEvery, [this] { MakeRoom(); });
+  Store::Awaited awaited{.may_await_keepers = now < copy_->found + kAwaitRoomFor};
+  if (store_.Grow(jobs_.front().version, *copy_->object, copy_->object->size(), Arrival::kRepair, &awaited)) {
+    copy_->awaits_room.reset();
+    return Fill();
   }
-  copy_->awaits_room.reset();
-  store_.room_maker().room().free >= needed ? Fill() : Finish(wire::MISS);
+  if (!awaited.keepers) return Finish(wire::MISS);
+  if (!copy_->awaits_room) copy_->awaits_room = connections_.loop().NewTimer();
+  copy_->awaits_room->Set(now + kLookForRoomEvery, [this] { MakeRoom(); });
 }
 
 void Repairer::OffersEnded() {
@@ -137,10 +138,6 @@ void Repairer::OffersEnded() {
 
 void Repairer::Fill() {
   const Job& job = jobs_.front();
-  const uint64_t size = copy_->manifest->size();
-  copy_->object = store_.Begin(job.key, job.version, size, Arrival::kRepair);
-  if (!copy_->object || !store_.Grow(job.version, *copy_->object, size, Arrival::kRepair))
-    return Finish(wire::MISS);
   uint64_t offset = 0;
   copy_->object->ForEachBuffer(0, copy_->object->size(), [&](Buffer page) {
     copy_->pieces.push_back({offset, page.size(), page.data()});

@@ -10,6 +10,7 @@ RollCall::RollCall(transfer::ConnectionPool& connections, const Version& version
         connections, version, digest, std::vector{holder}, kTimeout,
         [this, index = questions_.size()](const Manifest::Ptr& manifest) {
           pinned_for_ = std::max(pinned_for_, questions_[index]->age().pinned_for);
+          all_in_doubt_ &= questions_[index]->in_doubt();
           Answered(manifest != nullptr);
         }));
     questions_.back()->RequireLease();

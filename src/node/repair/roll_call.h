@@ -19,6 +19,7 @@ class RollCall {
            const std::vector<std::string>& holders, std::function<void(bool all_present)> done);
 
   Duration pinned_for() const { return pinned_for_; }  // The longest pin at those that have answered.
+  bool all_in_doubt() const { return all_in_doubt_; }  // They have it only on drives that are not sound.
 
  private:
   void Answered(bool present);
@@ -27,6 +28,7 @@ class RollCall {
   const Time began_;
   size_t unanswered_;
   Duration pinned_for_{};
+  bool all_in_doubt_ = true;
   std::function<void(bool)> done_;
   std::vector<std::unique_ptr<transfer::ManifestSearch>> questions_;
 };

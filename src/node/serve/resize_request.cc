@@ -14,6 +14,8 @@ constexpr size_t kReplicasPerBatch = 256;  // Readers wait meanwhile.
 void List(Store& store, const wire::Resize& resize, uint64_t bytes, wire::ResizeStep& step) {
   uint32_t shard = resize.from_shard();
   Version next = wire::VersionOf(resize.from_version());
+  if (resize.listing() == wire::Resize::LAST_COPIES && shard == 0 && !resize.has_from_version())
+    store.resizer().NotePassesBegun();
   std::optional<Version> left_out;
   std::vector<Version> versions;
   const auto name = [&](const Replica& replica) {

@@ -43,6 +43,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   }
   wire::Message reply = wire::ResponseMessage(object ? lease : wire::MISS);
   if (object) reply.mutable_response()->set_manifest(object.manifest().bytes());
+  if (object.on_disk) reply.mutable_response()->add_kept(store.disk()->IsSound(object.on_disk->log));
   reply.mutable_response()->set_unused_us(wire::ToMicros(age.unused_for));
   reply.mutable_response()->set_followers(age.followers);
   reply.mutable_response()->set_being_read(age.being_read);

@@ -25,12 +25,6 @@ constexpr size_t kCaughtUpAtOneIn = 4;
 constexpr size_t kKeptForPutsOneIn = 16;
 // Looking for something that a drive will take, copies make no more than this share outgoing in vain.
 constexpr size_t kMaxDeclinedOneIn = 4;
-constexpr size_t kLargestPromotionOneIn = 16;
-constexpr size_t kLargestFetchOneIn = 4;
-constexpr size_t kMaxFetches = 1024;  // That wait, and that have failed.
-constexpr Duration kFailedFetchCountsFor = 1s;
-// As ReadHistory counts them. That takes three reads within about a second, or more over several.
-constexpr double kPromoteFromReads = 2.5;
 
 }  // namespace
 
@@ -43,7 +37,8 @@ bool Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count, DiskTier:
     const auto [replica, unfinished] = ChooseToSave(arrival, page_count, saving);
     // A repair runs on the thread that sends heartbeats.
     if ((replica == nullptr && !unfinished) || (saving == kForCopy && steps >= kReplicasPerLock)) {
-      if (tier_.awaiting_room().count > 0) tier_.Wake();  // Objects may have left the drives meanwhile.
+      // Objects may have left the drives meanwhile, or a drive's rest may be over.
+      if ((saving == kForCopy ? tier_.unsaved() : tier_.awaiting_room()).count > 0) tier_.Wake();
       return tier_.unsaved().count > 0;
     }
     if (replica == nullptr) continue;
@@ -86,7 +81,7 @@ storage::EvictionPolicy::Choice Store::Disk::ChooseToSave(const Arrival& arrival
 // One damaged copy leaves a drive unsound for a minute, which is no reason to evict other objects.
 bool Store::Disk::CanLeaveMemory(const Replica& replica) {
   const DiskRef copy = tier_.Open(replica);
-  return copy && !copy->log.resting() && !copy->log.failing() && !replica.client_pinned &&
+  return copy && copy->log.works() && !replica.client_pinned &&
          (replica.outgoing || !tier_.IsTooLateToMove(replica));
 }
 
@@ -109,14 +104,23 @@ void Store::Disk::SaveIfThereIsRoom(Replica& replica) {
   tier_.Admit(replica, kForCopy);
 }
 
+bool Store::Disk::SaveNextForCopies() {
+  if (!CanSaveForCopies() || tier_.awaiting_room().count > 0) return false;
+  const auto [replica, unfinished] =
+      store_.room_maker().ChooseVictim({}, {{}, Arrival::kRepair}, Kind::kSavable);
+  if (replica == nullptr) return unfinished;
+  store_.LeavePolicy(*replica);
+  tier_.Admit(*replica, kForCopy);
+  return true;
+}
+
 bool Store::Disk::HasCaughtUp() const {
   return (tier_.unsaved() - tier_.awaiting_room()).pages <= tier_.outgoing().pages / kCaughtUpAtOneIn;
 }
 
 bool Store::Disk::AwaitSave(Replica& victim) {
-  const auto works = [](const DiskLog* log) { return !log->resting() && !log->failing(); };
   if (tier_.Open(victim) || tier_.IsDeclined(victim) || waited_for_saves_ >= kMostWaitedForSaves ||
-      std::ranges::none_of(tier_.logs(), works))
+      std::ranges::none_of(tier_.logs(), &DiskLog::works))
     return false;
   const Time now = Now();
   if (now < last_wait_ + kLongestPauseInAWait) waited_for_saves_ += now - last_wait_;
@@ -152,6 +156,11 @@ bool Store::Disk::CanSaveForCopies() const {
          tier_.declined().overhead < store_.allowance_.limit() / kMaxDeclinedOneIn;
 }
 
+size_t Store::Disk::PagesForCopiesOnceRested() {
+  const size_t free = tier_.FreeBytesOnceRested(Now()) / store_.arena_->page_size();
+  return std::min(free, store_.savable_pages_ - std::min(store_.savable_pages_, PagesKeptForPuts()));
+}
+
 Store::Disk::ForCopies Store::Disk::RoomForCopies() const {
   const size_t free = FreePagesOnDrives();
   const auto beyond = [](size_t amount, size_t kept) { return amount - std::min(amount, kept); };
@@ -180,6 +189,11 @@ bool Store::Disk::FallBackOnDrive(const Version& version) {
   if (!copy || !copy->ManifestIntact()) return false;
   if (replica->memory != nullptr) damaged = Demote(*replica);
   return true;
+}
+
+bool Store::Disk::IsSound(const DiskLog& log) {
+  std::lock_guard lock(store_.mutex_);
+  return tier_.IsSound(log, Now());
 }
 
 std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
@@ -282,115 +296,6 @@ void Store::Disk::Unreadable(const DiskCopy& copy) {
   if (replica->memory != nullptr) return tier_.EraseCopy(*replica);
   ++store_.stats_.damaged;
   store_.Lose(*replica, ReplicaEvent::kDamaged);
-}
-
-void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskRef& copy) {
-  if (promoting_ || replica.size > store_.capacity() / kLargestPromotionOneIn) return;
-  if (replica.reads()->recent(Now()) < kPromoteFromReads) return;
-  // Without a lease its disk may yet be disowned.
-  if (!store_.leases_.Cover(replica.key_hash(), Now())) return;
-  promoting_ = true;
-  copy->log.Post([this, copy] { BeginPromotion(copy); });
-}
-
-Keeping::Outcome Store::Disk::Fetch(const Replica& replica) {
-  if (replica.size > store_.capacity() / kLargestFetchOneIn) return Keeping::kNoRoom;
-  // Saves that are under way may yet make room.
-  if (const auto failed = failed_fetches_.extract(replica.version);
-      failed && Now() < failed.mapped() + kFailedFetchCountsFor && !tier_.MoreWillBeSaved())
-    return Keeping::kNoRoom;
-  if (fetches_.size() < kMaxFetches && std::ranges::count(fetches_, replica.version) == 0)
-    fetches_.push_back(replica.version);
-  FetchNext();
-  return Keeping::kOnItsWay;
-}
-
-void Store::Disk::FetchNext() {
-  for (; !promoting_ && !fetches_.empty(); fetches_.pop_front()) {
-    const Replica* replica = store_.FindPublished(fetches_.front());
-    if (replica == nullptr || replica->memory != nullptr || !store_.leases_.Cover(replica->key_hash(), Now()))
-      continue;
-    promoting_ = true;
-    const DiskRef copy = tier_.Open(*replica);
-    copy->log.Post([this, copy] { BeginPromotion(copy); });
-  }
-}
-
-// It takes only free memory and that of replicas which have been saved, so it evicts nothing.
-bool Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns& pages) {
-  const auto making_room = store_.room_maker().TakeTurn();
-  const size_t page_count = store_.arena_->PagesFor(copy.manifest->size());
-  SaveAhead({copy.version}, page_count, kForCopy);
-  while (true) {
-    const bool has_pages = store_.room_maker().WillHaveRoomFor(page_count);
-    ObjectRef demoted;  // Freed after the lock is released.
-    std::lock_guard lock(store_.mutex_);
-    if (has_pages && store_.room_maker().WithinAllowance()) break;
-    // Unlike a copy, it cannot wait for the saves that it has just begun.
-    Replica* saved = has_pages || tier_.saved().pages > PagesKeptForPuts() / 2 ? NextSaved() : nullptr;
-    // If the drives are full, one that was promoted earlier makes way.
-    if (saved == nullptr) saved = OldestBackInMemory(MarkOf(copy.version));
-    if (saved == nullptr) return false;
-    demoted = store_.quotas().Yield(*saved);
-  }
-  return store_.arena_->Allocate(copy.name_space, page_count, pages) ||
-         (store_.room_maker().Compact(copy.name_space) &&
-          store_.arena_->Allocate(copy.name_space, page_count, pages));
-}
-
-void Store::Disk::BeginPromotion(const DiskRef& copy) {
-  PageRuns pages;
-  if (!TakePagesToPromote(*copy, pages)) {
-    std::lock_guard lock(store_.mutex_);
-    if (failed_fetches_.size() == kMaxFetches) failed_fetches_.clear();
-    failed_fetches_[copy->version] = Now();
-    promoting_ = false;
-    return FetchNext();
-  }
-  const uint64_t size = copy->manifest->size();
-  promotion_ = std::make_unique<Promotion>();
-  promotion_->copy = copy;
-  promotion_->object = std::make_shared<StoredObject>(store_.arena_, pages, size, copy->name_space);
-  promotion_->read.emplace(copy, std::vector<Extent>{{0, size}});
-  ContinuePromotion();
-}
-
-void Store::Disk::ContinuePromotion() {
-  auto& [copy, object, read, part] = *promotion_;
-  const Parts& parts = object->parts();
-  for (; part < parts.count() && read->ready(); ++part) {
-    const std::byte* next = read->Next().bytes.data();
-    object->ForEachBuffer(parts.Begin(part), parts.End(part), [&](Buffer room) {
-      std::copy_n(std::exchange(next, next + room.size()), room.size(), room.data());
-    });
-    object->Mark(part);
-  }
-  if (part == parts.count() || read->failed()) return EndPromotion(part == parts.count());
-  read->Release();
-  read->WhenReady([this, &log = copy->log] { log.Post([this] { ContinuePromotion(); }); });
-}
-
-void Store::Disk::EndPromotion(bool filled) {
-  const DiskRef copy = filled ? promotion_->copy : nullptr;
-  const ObjectRef object = filled ? promotion_->object : nullptr;
-  promotion_.reset();
-  if (filled) object->set_manifest(copy->manifest);
-  std::lock_guard lock(store_.mutex_);
-  promoting_ = false;
-  Replica* replica = filled && copy->ManifestIntact() ? tier_.Find(*copy) : nullptr;
-  if (replica != nullptr) {
-    ++store_.stats_.promotions;
-    ReturnToMemory(*replica, object, Now());
-  }
-  FetchNext();
-}
-
-void Store::Disk::ReturnToMemory(Replica& replica, const ObjectRef& object, Time now) {
-  store_.memory_.Admit(replica, object);
-  store_.allowance_.Readmit(replica, store_.memory_.Settle(replica));
-  store_.EnterMemory(replica, now);
-  NoteSharing(replica);
-  store_.quotas().LetYield(replica);
 }
 
 }  // namespace rangewell::node

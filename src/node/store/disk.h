@@ -11,7 +11,9 @@ namespace rangewell::node {
 class Store::Disk final : private storage::DiskLog::Owner {
  public:
   Disk(Store& store, const storage::DiskOptions& options, uint64_t log_id)
-      : store_(store), tier_(options, log_id, storage::Allowance::BaseFor(store.capacity()), *this) {}
+      : store_(store), tier_(options, log_id, storage::Allowance::BaseFor(store.capacity()), *this) {
+    for (const storage::DiskLog* log : tier_.logs()) promotions_.try_emplace(log);
+  }
 
   // Without the store's lock. Has enough be outgoing for this many pages and for the puts that follow.
   // Says whether saves are then under way.
@@ -19,6 +21,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // Also without it. Drops a replica's damaged memory if a drive has the replica too, and says whether one
   // has.
   bool FallBackOnDrive(const Version& version);
+
+  bool IsSound(const storage::DiskLog& log);  // Without it too. As in DiskTier.
 
   // These are for DiskLabels, and are without the lock too.
   struct Recovered {
@@ -79,6 +83,8 @@ class Store::Disk final : private storage::DiskLog::Owner {
   Replica* OldestBackInMemory(uint64_t mark);
   // For one in memory. It leaves that once it has been saved.
   void SaveIfThereIsRoom(Replica& replica);
+  // Sends the next that a drive may take there, if one has free room. Says whether it got any nearer to that.
+  bool SaveNextForCopies();
   // What copies may take from saved replicas, since others can be saved in their place at no loss.
   struct ForCopies {
     size_t pages = 0;
@@ -86,10 +92,14 @@ class Store::Disk final : private storage::DiskLog::Owner {
     size_t pages_to_come = 0;  // After SaveAhead.
   };
   ForCopies RoomForCopies() const;
+  size_t PagesForCopiesOnceRested();  // More, if drives that have just failed recover.
   // A replica that is not in memory has been read.
   void ConsiderPromoting(const Replica& replica, const storage::DiskRef& copy);
   // A client wants such a replica in memory. It is to ask again while that is on its way.
   Keeping::Outcome Fetch(const Replica& replica);
+  // The same for any replica, which no pin will keep there. One that has come, and has had to leave again
+  // before the client could ask, has no room.
+  Keeping::Outcome Prefetch(const Replica& replica);
 
  private:
   struct Promotion {
@@ -97,6 +107,12 @@ class Store::Disk final : private storage::DiskLog::Owner {
     ObjectRef object;
     std::optional<storage::DiskRead> read = {};
     size_t parts_filled = 0;
+  };
+  // A drive has one promotion at a time, so a slow one holds up no other's.
+  struct Promotions {
+    bool busy = false;                           // This and the next are guarded by the store's lock.
+    std::deque<std::pair<Version, Time>> asked;  // The fetches that wait, and when each was last asked for.
+    std::unique_ptr<Promotion> current;          // Only the drive's callbacks use it.
   };
 
   Time Now() const override { return store_.hooks_.now(); }
@@ -122,22 +138,23 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void LoseCopy(Replica& replica, const Arrival& room_for);
   Arrival WhySaving(const Version& version) const;
 
-  void FetchNext();
-  bool TakePagesToPromote(const storage::DiskCopy& copy, PageRuns& pages);
+  void FetchNext(Promotions& promotions);
+  Keeping::Outcome TakePagesToPromote(const storage::DiskCopy& copy, PageRuns& pages);
+  bool CouldDemoteFor(const storage::DiskCopy& copy, size_t page_count) const;
+  void NoteEnd(std::map<Version, Time>& fetches, const Version& version) const;
   void BeginPromotion(const storage::DiskRef& copy);
-  void ContinuePromotion();
-  void EndPromotion(bool filled);
+  void ContinuePromotion(Promotions& promotions);
+  void EndPromotion(Promotions& promotions, bool filled);
   void ReturnToMemory(Replica& replica, const ObjectRef& object, Time now);
 
   Store& store_;
-  storage::DiskTier tier_;                           // Guarded by the store's lock, as are the next two.
-  std::optional<std::vector<Recovered>> recovered_;  // Until the recovery ends.
-  bool promoting_ = false;                           // One at a time.
-  std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
-  Duration waited_for_saves_{};                      // By puts, since the drives last caught up.
-  Time last_wait_ = kLongAgo;                        // These two are guarded by the store's lock.
-  std::deque<Version> fetches_;                      // So are these two.
-  std::map<Version, Time> failed_fetches_;           // For want of room.
+  storage::DiskTier tier_;                                    // Guarded by the store's lock, as is the next.
+  std::optional<std::vector<Recovered>> recovered_;           // Until the recovery ends.
+  std::map<const storage::DiskLog*, Promotions> promotions_;  // It has every drive from the start.
+  Duration waited_for_saves_{};                               // By puts, since the drives last caught up.
+  Time last_wait_ = kLongAgo;                  // The store's lock guards this and those beside it.
+  std::map<Version, Time> failed_fetches_;     // For want of room.
+  std::map<Version, Time> unclaimed_fetches_;  // No prefetch has found them in memory yet.
   std::vector<storage::KeptLabel> kept_labels_;
   std::map<uint64_t, Kept> kept_;
   std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.

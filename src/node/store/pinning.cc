@@ -56,12 +56,18 @@ void Store::Pinning::AddClientPin(Replica& replica, Time until) {
   if (InPolicy(replica)) store_.spares().EndOffer(replica);
   store_.HideFromEviction(replica);
   if (replica.outgoing) disk_->tier().Recall(replica);
+  if (!replica.client_pinned) store_.memory_.CountPin(replica, true);
   client_pins_.Add(replica, until, CostOfPin(replica));
+}
+
+void Store::Pinning::Remove(Replica& replica) {
+  if (replica.client_pinned) store_.memory_.CountPin(replica, false);
+  client_pins_.Remove(replica);
 }
 
 void Store::Pinning::EndClientPin(Replica& replica) {
   if (!replica.client_pinned) return;
-  client_pins_.Remove(replica);
+  Remove(replica);
   if (!InPolicy(replica)) return;
   store_.policy_->Restore(replica, hooks_.now());
   store_.ShowToEviction(replica);
@@ -74,19 +80,27 @@ Time Store::Pinning::EndExpired() {
   return client_pins_.next_end();
 }
 
-// Those whose time has come, and any that would keep a put of so many pages out.
-void Store::Pinning::EndClientPins(size_t pages_wanted) {
-  const uint64_t wanted = std::max((pages_wanted + arena_->pages_blocked_by_one()) * arena_->page_size(),
-                                   store_.capacity() / kLeftToPutsOneIn);
+void Store::Pinning::EndClientPins() {
   for (size_t left = kReplicasPerLock; left > 0 && client_pins_.cost() > 0; --left) {
-    std::optional<Version> next = client_pins_.NextEnded(hooks_.now());
-    if (!next && pages_wanted > 0 && client_pins_.cost() + wanted > store_.capacity()) {
-      next = client_pins_.OfLargest();
-      ++broken_pins_;
-    }
+    const std::optional<Version> next = client_pins_.NextEnded(hooks_.now());
     if (!next) return;
     EndClientPin(*store_.FindPublished(*next));
   }
+}
+
+void Store::Pinning::EndPinsForPuts() {
+  EndClientPins();
+  const uint64_t most = store_.capacity() - store_.capacity() / kLeftToPutsOneIn;
+  for (size_t left = kReplicasPerLock; left > 0 && client_pins_.cost() > most; --left) BreakOne();
+}
+
+bool Store::Pinning::BreakOne() {
+  const std::optional<Version> ended = client_pins_.NextEnded(hooks_.now());
+  const std::optional<Version> next = ended ? ended : client_pins_.OfLargest();
+  if (!next) return false;
+  broken_pins_ += ended ? 0 : 1;
+  EndClientPin(*store_.FindPublished(*next));
+  return true;
 }
 
 }  // namespace rangewell::node

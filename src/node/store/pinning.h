@@ -23,8 +23,10 @@ class Store::Pinning {
 
   // The rest are for the store and its other parts, which hold its lock.
   void AddClientPin(Replica& replica, Time until);
-  void EndClientPins(size_t pages_wanted = 0);
-  void Remove(Replica& replica) { client_pins_.Remove(replica); }  // It is being taken off the list.
+  void EndClientPins();           // Some of those whose time has come.
+  void EndPinsForPuts();          // And those that leave puts less than their share of the node.
+  bool BreakOne();                // Of the namespace that has most. False if there is none.
+  void Remove(Replica& replica);  // It is being taken off the list.
   uint64_t cost() const { return client_pins_.cost(); }
   uint64_t broken_pins() const { return broken_pins_; }
 

@@ -19,6 +19,7 @@ constexpr size_t kReserveOneIn = 128;
 // Trimming the heap holds up the threads that allocate, so it gets only this share of the time.
 constexpr int kTrimmingOneIn = 500;
 constexpr Duration kMinBetweenTrims = 2s;
+constexpr int kAttemptsToCompact = 3;  // A read may open an object in mid-move.
 constexpr size_t kMaxNamespacesSearched = 8;
 constexpr Duration kPlacesLastFor = 1s;  // In the order of age, for replicas that are read again and again.
 
@@ -32,16 +33,79 @@ size_t PagesToFreeAtOnce(const Arena& arena, size_t page_count) {
                                         arena.PagesFor(kMostBytes)}));
 }
 
-// With `more` that it is about to get. 0 unless it is a put.
-size_t PagesOfPut(storage::Index& index, const Arrival& arrival, size_t more) {
-  const Replica* arriving = arrival.cause == Arrival::kPut ? index.Find(arrival.version) : nullptr;
-  return arriving != nullptr ? std::max<size_t>(1, arriving->pages + more) : 0;
-}
-
 }  // namespace
 
-bool Store::RoomMaker::Admit(const Arrival& arrival, size_t page_count) {
+bool Store::RoomMaker::MakeRoom(const Claim& claim, const Awaited& awaited, InTheWay* in_the_way) {
+  bool checked = false;
+  for (int attempts = 0; !claim.take();) {
+    if (awaited.keepers || awaited.saves) return false;
+    if (Compact(claim.slabs_to_empty())) continue;
+    if (!std::exchange(checked, true) && !claim.could_succeed()) return false;
+    std::optional<InTheWay> reads = FindReadsInTheWay(claim.slabs_to_empty());
+    if ((reads && ++attempts < kAttemptsToCompact) || relays_.Shed()) continue;
+    if (reads && in_the_way != nullptr) *in_the_way = std::move(*reads);
+    if (reads || !claim.give_up()) return false;
+  }
+  return true;
+}
+
+bool Store::RoomMaker::Allocate(std::string_view name_space, size_t page_count, PageRuns& pages,
+                                absl::FunctionRef<bool()> could_succeed, absl::FunctionRef<bool()> give_up,
+                                Awaited& awaited, InTheWay* in_the_way) {
+  bool thawing = false;
+  const auto take = [&] {
+    // First, since their answers may come at any moment.
+    awaited.keepers = awaited.may_await_keepers && arena_->free_pages() < page_count && RoomIsComing();
+    if (awaited.keepers) return false;
+    const bool frozen = arena_->frozen_slabs() > 0;
+    if (arena_->Allocate(name_space, page_count, pages)) return true;
+    thawing = frozen && arena_->free_pages() >= page_count;  // The room is there, and will soon be writable.
+    awaited.keepers = thawing && awaited.may_await_keepers;
+    return false;
+  };
+  return MakeRoom({.take = take,
+                   .slabs_to_empty = [&] { return arena_->SlabsToVacate(name_space); },
+                   .could_succeed = could_succeed,
+                   .give_up = [&] { return !thawing && give_up(); }},
+                  awaited, in_the_way);
+}
+
+bool Store::RoomMaker::RoomIsComing() const {
+  std::lock_guard lock(mutex_);
+  return store_.spares().leaving_overhead() > 0;
+}
+
+bool Store::RoomMaker::WouldFitBeside(Beside beside, std::string_view name_space, size_t page_count) const {
+  std::lock_guard lock(mutex_);
+  const std::vector<Arena::Staying> staying = memory_.Staying(beside);
+  return arena_->PagesWithinReach(name_space, [&](size_t slab, size_t) { return staying[slab]; }) >=
+         page_count;
+}
+
+// It takes no turn, since readers wait for it.
+bool Store::RoomMaker::TakeForRelay(std::string_view name_space, size_t page_count, PageRuns& pages) {
+  Awaited nothing;
+  return Allocate(
+      name_space, page_count, pages,
+      [&] { return WouldFitBeside(Beside::kPinsAndViews, name_space, page_count); }, [] { return false; },
+      nothing);
+}
+
+// Pins give way only to a put that could not fit beside them even without the views.
+bool Store::RoomMaker::PutCouldSucceed(std::string_view name_space, size_t page_count) const {
+  const auto fits = [&](Beside beside) { return WouldFitBeside(beside, name_space, page_count); };
+  return fits(Beside::kPinsAndViews) || (fits(Beside::kViews) && !fits(Beside::kPins));
+}
+
+bool Store::RoomMaker::Admit(const Arrival& arrival, std::string_view name_space, size_t page_count) {
   SettleLoans();
+  if (arrival.cause == Arrival::kPut) {
+    const std::optional<size_t> room = store_.resizer().FreePagesAtNewSize();
+    if (room && *room < std::max<size_t>(page_count, 1)) return false;
+    // Views may have come since, so a smaller one is looked at once it has failed to allocate.
+    if (page_count > arena_->free_pages() && CouldFit(page_count) && !PutCouldSucceed(name_space, page_count))
+      return false;
+  }
   if (CouldFit(page_count)) return true;
   Preempt(arrival, page_count);
   if (CouldFit(page_count)) return true;
@@ -51,13 +115,14 @@ bool Store::RoomMaker::Admit(const Arrival& arrival, size_t page_count) {
 
 bool Store::RoomMaker::TakePages(const Arrival& arrival, const StoredObject& object, uint64_t bytes,
                                  PageRuns& pages, Awaited& awaited) {
+  if (arrival.cause == Arrival::kRepair) return TakeForCopy(arrival, object, bytes, pages, awaited);
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
-  if (MakeRoom(arrival, object.name_space(), page_count, pages, awaited)) return true;
+  if (TakeForPut(arrival, object, page_count, pages, awaited)) return true;
   if (awaited.keepers || awaited.saves) return false;
   const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
   Preempt(arrival, pages_to_come);
   InTheWay in_the_way;
-  if (MakeRoom(arrival, object.name_space(), page_count, pages, awaited, &in_the_way)) return true;
+  if (TakeForPut(arrival, object, page_count, pages, awaited, &in_the_way)) return true;
   if (awaited.keepers || awaited.saves) return false;
   EvictInUse(arrival, pages_to_come);
   ClearTheWay(in_the_way, awaited);
@@ -70,19 +135,22 @@ bool Store::RoomMaker::CouldFit(size_t page_count) const {
   return arena_->free_pages() + relays_.pages() + store_.published_pages_ >= page_count;
 }
 
-bool Store::RoomMaker::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                                PageRuns& pages, Awaited& awaited, InTheWay* in_the_way) {
+bool Store::RoomMaker::TakeForPut(const Arrival& arrival, const StoredObject& object, size_t page_count,
+                                  PageRuns& pages, Awaited& awaited, InTheWay* in_the_way) {
   std::lock_guard making_room(room_mutex_);
   awaited.keepers = awaited.saves = false;
   if (!CouldFit(page_count)) return false;
-  if (std::lock_guard lock(mutex_); store_.pinning().cost() > 0)
-    store_.pinning().EndClientPins(PagesOfPut(index_, arrival, page_count));
-  // Its owner compares bytes with the room, so what fills up its last block may come from the relays'
-  // reserve.
-  if (arrival.cause == Arrival::kRepair && arena_->PagesFor(room().free) < page_count) return false;
-  if (disk_) disk_->SaveAhead(arrival, page_count, arrival.cause == Arrival::kPut ? kForPut : kForCopy);
-  if (!MakeAllowance(arrival, awaited)) return false;
-  // The reserve is kept if it can be, but is no reason to refuse an object.
+  if (std::lock_guard lock(mutex_); store_.pinning().cost() > 0) store_.pinning().EndPinsForPuts();
+  if (disk_) disk_->SaveAhead(arrival, page_count, kForPut);
+  return MakeAllowance(arrival, awaited) && RestoreReserve(arrival, page_count, awaited) &&
+         Allocate(
+             object.name_space(), page_count, pages,
+             [&] { return PutCouldSucceed(object.name_space(), arena_->PagesFor(object.size())); },
+             [&] { return GiveUpForPut(arrival, object, page_count, awaited); }, awaited, in_the_way);
+}
+
+// The reserve is kept if it can be, but is no reason to refuse an object. False only if room is awaited.
+bool Store::RoomMaker::RestoreReserve(const Arrival& arrival, size_t page_count, Awaited& awaited) {
   const bool short_of_room = arrival.cause == Arrival::kPut && !WillHaveRoomFor(page_count);
   while (!WillHaveRoomFor(short_of_room ? PagesToFreeAtOnce(*arena_, page_count) : page_count)) {
     if (relays_.pages() > relays_.reserve()) {
@@ -95,7 +163,33 @@ bool Store::RoomMaker::MakeRoom(const Arrival& arrival, std::string_view name_sp
     }
     if (!GiveUpOne(arrival, Lacking::kPages, awaited)) break;
   }
-  return AllocateOrCompact(arrival, name_space, page_count, pages, awaited, in_the_way);
+  return true;
+}
+
+// A pin ends for the pages that this put has come to, and never because other puts under way have the rest.
+bool Store::RoomMaker::GiveUpForPut(const Arrival& arrival, const StoredObject& object, size_t page_count,
+                                    Awaited& awaited) {
+  awaited.keepers = awaited.may_await_keepers && RoomIsComing();
+  if (awaited.keepers) {
+    // It can take a slab's worth of free pages to empty one. Spare by spare, that would be as many trips.
+    const size_t wanted = page_count + arena_->pages_blocked_by_one();
+    store_.spares().OfferOldSparesUntil(
+        arrival, [&] { return arena_->free_pages() + store_.spares().leaving_pages() >= wanted; });
+    return false;
+  }
+  if (GiveUpOne(arrival, Lacking::kPages, awaited, awaited.may_await_keepers)) return true;
+  if (awaited.saves || store_.resizer().IsShrinking() ||
+      WouldFitBeside(Beside::kPinsAndViews, object.name_space(), object.page_count() + page_count))
+    return false;
+  std::lock_guard lock(mutex_);
+  return store_.pinning().BreakOne();
+}
+
+// No victim is saved, since that could overwrite the next pinned replica before its turn had come.
+bool Store::RoomMaker::GiveUpForPin(const Version& pinned, bool for_pages, Awaited& awaited) {
+  if (!GiveUpOne({pinned}, for_pages ? Lacking::kPages : Lacking::kAllowance, awaited)) return false;
+  awaited.keepers = RoomIsComing();
+  return !awaited.keepers;
 }
 
 // What the relays leave of their reserve serves as the puts' too.
@@ -148,6 +242,7 @@ storage::EvictionPolicy::Choice Store::RoomMaker::ChooseVictim(std::optional<uin
 
 // Offers a spare, or else evicts, or at least gets nearer to one of them. False also if a save is awaited.
 bool Store::RoomMaker::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaited& awaited, bool may_offer) {
+  if (arrival.cause == Arrival::kRepair) return DemoteForCopy(arrival);
   if (store_.resizer().IsShrinking()) return false;
   ObjectRef victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
@@ -161,7 +256,6 @@ bool Store::RoomMaker::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaite
   const auto take_outgoing = [&](Among among) {
     return disk_ && take(disk_->tier().NextToLeave(among, must_stay));
   };
-  if (arrival.cause == Arrival::kRepair) return disk_ && take(disk_->NextSaved());
   // Reads may have taken back all that was saved ahead. Their copies still serve until more has been.
   const auto take_recalled = [&](uint64_t mark) {
     Replica* replica = disk_->OldestBackInMemory(mark);
@@ -186,32 +280,6 @@ bool Store::RoomMaker::GiveUpOne(const Arrival& arrival, Lacking lacking, Awaite
                          : std::ranges::any_of(allowance_.FurthestOverFirst(), give_up) ||
                                take_outgoing(Among::kAllButSaving);
   return (found || take_outgoing(Among::kSaving)) && !awaited.saves;
-}
-
-Room Store::RoomMaker::room() {
-  SettleLoans();
-  std::lock_guard lock(mutex_);
-  // The next put would evict to get the relays' reserve back.
-  const size_t reserve = index_.size() > allowance_.unpublished() ? relays_.reserve() : 0;
-  const Disk::ForCopies saved = disk_ ? disk_->RoomForCopies() : Disk::ForCopies();
-  const size_t unused =
-      WithinAllowance(saved.overhead) ? arena_->free_pages() + relays_.pages() + saved.pages : reserve;
-  const size_t spares = policy_->PagesOfOldSpares() + store_.spares().leaving_pages();
-  const auto bytes_in = [&](size_t pages) {
-    return (pages - std::min(pages, reserve)) * arena_->page_size();
-  };
-  return {bytes_in(unused), bytes_in(unused + spares + saved.pages_to_come)};
-}
-
-bool Store::RoomMaker::OfferForRepair(const Version& repaired, uint64_t bytes) {
-  const Room before = room();
-  if (before.free >= bytes || before.with_spares < bytes) return false;
-  store_.spares().BeginOffersForRepair(repaired);
-  const Arrival arrival{repaired, Arrival::kRepair};
-  const bool saving = disk_ && disk_->SaveAhead(arrival, arena_->PagesFor(bytes), kForCopy);
-  return store_.spares().OfferOldSparesUntil(arrival, [&] {
-    return before.free + store_.spares().leaving_pages() * arena_->page_size() >= bytes;
-  }) || saving;
 }
 
 // A few survivors can keep much of the heap resident, so only a measurement shows what may be given back,

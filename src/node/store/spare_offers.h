@@ -61,6 +61,7 @@ class Store::SpareOffers {
   // These are as in storage::Spares.
   bool Offer(Replica& replica, const Arrival& room_for) { return spares_.Offer(replica, room_for); }
   void NoteRead(const Replica& replica) { spares_.NoteRead(replica); }
+  void VisitLeaving(absl::FunctionRef<void(const Replica&)> visit) const { spares_.VisitLeaving(visit); }
   uint64_t bytes() const { return spares_.bytes(); }
   size_t leaving_pages() const { return spares_.leaving_pages(); }
   size_t leaving_overhead() const { return spares_.leaving_overhead(); }

@@ -68,6 +68,7 @@ class DiskLog {
   bool resting() const { return away() || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
   // Its reads fail, or its reads or writes have hung for 2 s.
   bool failing() const { return failing_ || still_ > kHungAfter || writes_still_ > kHungAfter; }
+  bool works() const { return !resting() && !failing(); }
   // It has had writes under way without a break through two calls of CountStill.
   bool lagging() const { return writing_for_ >= 2; }
   // Its budget for writes has lately declined an object.

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/drive_limits.h"
+
 namespace rangewell::storage {
 namespace {
 
 // Its entry and DiskCopy, its places in the indexes, and the allocator's headers.
 constexpr size_t kBytesBesideRecord = 608;
 constexpr Duration kUnsoundFor = 1min;
+// A drive's trouble is over once it has worked for this long. It has as long to recover after its first rest.
+constexpr Duration kRecoversIn = 5s;
 
 DiskTier::Amount AmountOf(const Replica& replica) { return {1, replica.pages, replica.overhead}; }
 
@@ -77,7 +81,7 @@ bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
 }
 
 bool DiskTier::IsSound(const DiskLog& log, Time now) {
-  return !log.resting() && !log.failing() && now >= DriveOf(log).unreadable_at + kUnsoundFor;
+  return log.works() && now >= DriveOf(log).unreadable_at + kUnsoundFor;
 }
 
 void DiskTier::Unqueue(Entry& entry) {
@@ -335,12 +339,15 @@ bool DiskTier::HasRoom(const OnDrive& drive, const Replica& replica) const {
 }
 
 bool DiskTier::MoreWillBeSaved() const {
-  if (unsaved().count > awaiting_room().count) return true;
+  const auto works = [](const OnDrive& drive) { return drive.log->works(); };
+  if ((waiting_.amount.count > 0 && std::ranges::any_of(drives_, works)) ||
+      std::ranges::any_of(saving_.entries, [](const Entry& entry) { return entry.copy->log.works(); }))
+    return true;
   if (awaiting_room_.entries.empty()) return false;
   const Replica& next = *awaiting_room_.entries.front().replica;
   return heap_bytes_ + HeapBytesFor(AmountOf(next)) <= heap_limit_ &&
          std::ranges::any_of(drives_, [&](const OnDrive& drive) {
-           return !drive.log->resting() && !drive.log->spent() && HasRoom(drive, next);
+           return works(drive) && !drive.log->spent() && HasRoom(drive, next);
          });
 }
 
@@ -351,6 +358,17 @@ uint64_t DiskTier::FreeBytes(uint64_t page_size) const {
   for (const OnDrive& drive : drives_)
     bytes += drive.log->resting() || drive.log->spent() ? 0 : FreeBytesOn(drive);
   return bytes - std::min(bytes, 2 * unsaved().pages * page_size);
+}
+
+uint64_t DiskTier::FreeBytesOnceRested(Time now) {
+  uint64_t bytes = 0;
+  for (OnDrive& drive : drives_) {
+    if (drive.log->works()) continue;
+    if (now >= std::exchange(drive.trouble_seen, now) + kRecoversIn) drive.trouble_began = now;
+    if (now < drive.trouble_began + kDriveRestsFor + kRecoversIn && !drive.log->away() && !drive.log->spent())
+      bytes += FreeBytesOn(drive);
+  }
+  return bytes;
 }
 
 Replica* DiskTier::OldestOutgoing(uint64_t mark, absl::FunctionRef<bool(const Replica&)> must_stay) const {

@@ -106,11 +106,14 @@ class DiskTier {
   uint64_t capacity() const;
   // About how much more could become outgoing, and be saved at no other copy's cost.
   uint64_t FreeBytes(uint64_t page_size) const;
+  // The same for the drives that have only just ceased to work, and may well recover. It must be called every
+  // second or so, since it notes for how long each has not worked.
+  uint64_t FreeBytesOnceRested(Time now);
   Amount outgoing() const { return unsaved() + saved() + declined(); }
   // These are parts of that.
   Amount unsaved() const { return waiting_.amount + awaiting_room() + saving_.amount; }
   Amount awaiting_room() const { return awaiting_room_.amount; }
-  bool MoreWillBeSaved() const;  // Without another call. What awaits room may do so for ever.
+  bool MoreWillBeSaved() const;  // Without another call, and by a drive that works.
   Amount held_up() const;        // Those that are being saved, while any drive lags.
   Amount saved() const { return saved_.amount; }
   Amount declined() const { return declined_.amount; }
@@ -160,6 +163,8 @@ class DiskTier {
     std::set<std::pair<int64_t, uint64_t>> by_excess = {};
     LiveSet live = {};
     Time unreadable_at = kLongAgo;
+    Time trouble_began = kLongAgo;
+    Time trouble_seen = kLongAgo;
   };
 
   OnDrive& DriveOf(const DiskLog& log);

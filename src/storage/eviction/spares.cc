@@ -94,6 +94,12 @@ void Spares::NoteSilence(const std::string& keeper) {
   while (!named.unasked.empty()) Doubt(*named.unasked.front().spare);
 }
 
+void Spares::VisitLeaving(absl::FunctionRef<void(const Replica&)> visit) const {
+  for (const auto& [spare, question] : questions_) {
+    if (spare->leaving) visit(*spare);
+  }
+}
+
 bool Spares::StillDoubts(const std::string& keeper) {
   Keeper& named = Named(keeper);
   if (named.doubted.empty()) named.silent = false;

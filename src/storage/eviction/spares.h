@@ -54,6 +54,8 @@ class Spares {
   bool StillDoubts(const std::string& keeper);             // If not, its silence is forgotten.
   bool EndDoubts(const std::string& keeper, size_t most);  // Says whether it has ended them all.
 
+  void VisitLeaving(absl::FunctionRef<void(const Replica&)> visit) const;  // In no particular order.
+
   size_t count() const { return count_; }
   uint64_t bytes() const { return bytes_; }
   size_t leaving_pages() const { return leaving_pages_; }

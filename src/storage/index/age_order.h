@@ -14,6 +14,8 @@ namespace rangewell::storage {
 // Its user has a lock around it.
 class AgeOrder {
  public:
+  static constexpr int kMaxPassedOver = 1024;
+
   // Each does nothing if that is so already.
   void Add(Replica& replica) {
     if (used_.emplace(replica.version, replica.last_used).second)
@@ -53,7 +55,6 @@ class AgeOrder {
 
  private:
   using Place = std::tuple<uint64_t, Time, Version>;
-  static constexpr int kMaxPassedOver = 1024;
 
   absl::btree_map<Version, Time> used_;
   absl::btree_map<Place, Replica*> order_;

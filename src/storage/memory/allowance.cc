@@ -30,6 +30,16 @@ Allowance::Allowance(std::shared_ptr<Arena> arena)
       base_(BaseFor(arena_->page_count() * arena_->page_size())),
       entitlement_(base_ / arena_->page_count()) {}
 
+void Allowance::FollowArena(size_t kept_free) {
+  const size_t needed = used_ + kept_free + 1, loan = limit() - base_;
+  base_ = std::max(BaseFor(arena_->page_count() * arena_->page_size()),
+                   std::min(base_, needed - std::min(needed, loan)));
+}
+
+size_t Allowance::excess() const {
+  return base_ - std::min(base_, BaseFor(arena_->page_count() * arena_->page_size()));
+}
+
 size_t Allowance::OverheadOf(std::string_view key, size_t tables) {
   return sizeof(Replica) + key.size() + kBytesBesideRecord + tables;
 }
@@ -100,8 +110,10 @@ void Allowance::CountShare(const Replica& replica, int sign) {
   by_excess_.emplace(excess, replica.mark());
 }
 
+bool Allowance::EarnsLoans() const { return used_ <= base_ / 2 + replicas_ * kMaxOverheadPerSmallReplica; }
+
 size_t Allowance::BorrowableBytes(size_t reserve) const {
-  return used_ <= base_ / 2 + replicas_ * kMaxOverheadPerSmallReplica ? arena_->LendableBytes(reserve) : 0;
+  return EarnsLoans() ? arena_->LendableBytes(reserve) : 0;
 }
 
 io::Descriptor Allowance::Borrow(size_t reserve) {
@@ -114,7 +126,8 @@ void Allowance::BorrowForAdopted() {
 
 bool Allowance::CanRepay(size_t resident, size_t more) const {
   const size_t wanted = WithMargin(WithMargin(used_ + more));  // Or it would borrow again.
-  return arena_->lent_bytes() > 0 && std::max(resident, wanted) + arena_->slab_bytes() < granted();
+  return arena_->lent_bytes() > 0 &&
+         std::max(resident, wanted) + arena_->longest_slab() * arena_->page_size() < granted();
 }
 
 void Allowance::Measured(size_t resident, size_t more) {

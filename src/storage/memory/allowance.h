@@ -30,7 +30,9 @@ class Allowance {
   static size_t OverheadOf(std::string_view key, size_t tables);
 
   explicit Allowance(std::shared_ptr<Arena> arena);
-  void FollowArena() { base_ = BaseFor(arena_->page_count() * arena_->page_size()); }  // It has been resized.
+  // The arena has been resized. The allowance shrinks with it only as far as `kept_free` stays unused.
+  void FollowArena(size_t kept_free);
+  size_t excess() const;  // What it has yet to shrink by.
 
   size_t limit() const { return granted() - std::min(holes_, arena_->lent_bytes()); }
   size_t used() const { return used_; }
@@ -51,6 +53,7 @@ class Allowance {
   // are never over, so they do not pay for others' attributes or tiny objects.
   auto FurthestOverFirst() const { return by_excess_ | std::views::reverse | std::views::values; }
 
+  bool EarnsLoans() const;  // Only small replicas do.
   // `reserve` is the free pages that a loan must leave.
   size_t BorrowableBytes(size_t reserve) const;
   // If it will soon be needed. Closing the result frees the slab's memory.

@@ -63,17 +63,22 @@ Arena::Arena(io::MappedRange memory, size_t page_count, int page_shift, int bloc
       page_shift_(page_shift),
       pages_per_block_(size_t{1} << block_shift),
       credentials_(std::move(credentials)),
-      pages_per_slab_(
-          SlabBytes(page_count << page_shift, page_size() << block_shift, credentials_ != nullptr) >>
-          page_shift),
+      pages_per_slab_(SlabPagesFor(page_count)),
       filled_(memory_.bytes().size() / io::kHugePageBytes + 1),
       page_count_(page_count),
-      free_pages_(page_count) {
+      free_pages_(page_count),
+      slab_count_((page_count + pages_per_slab_ - 1) / pages_per_slab_),
+      longest_slab_(std::min(page_count, pages_per_slab_)) {
   for (size_t first = 0; first < memory_.bytes().size() >> page_shift_; first += pages_per_slab_) {
     const size_t pages = std::min(pages_per_slab_, page_count - std::min(page_count, first));
     places_.emplace_back(PageRun{static_cast<PageNumber>(first), static_cast<uint32_t>(pages)});
   }
   slabs_ = std::span(places_).first(slab_count());
+}
+
+size_t Arena::SlabPagesFor(size_t page_count) const {
+  return SlabBytes(page_count << page_shift_, pages_per_block_ << page_shift_, keeps_namespaces_apart()) >>
+         page_shift_;
 }
 
 size_t Arena::PagesFor(uint64_t bytes) const {
@@ -267,25 +272,34 @@ std::vector<uint64_t> Arena::SlabsReadableWith(const access::Grant& grant) const
 }
 
 // An old object may be shown to a later audience of its namespace, but a new one never to an earlier. Moving
-// pages into an empty slab would gain nothing.
+// pages into an empty slab gains nothing, unless that is shorter: see Copy.
 bool Arena::Slab::MayTakePagesOf(const Slab& other) const {
   return this != &other && used > 0 && audience.name_space == other.audience.name_space &&
          audience.revocations >= other.audience.revocations;
 }
 
 std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::optional<std::string_view> name_space) const {
-  if (frozen_slabs_ > 0) return {};
   std::lock_guard lock(mutex_);
   const auto audience = name_space ? std::optional(AudienceFor(*name_space)) : std::nullopt;
+  return SlabsThatFitElsewhere([&](size_t index) { return !audience || !slabs_[index].Serves(*audience); },
+                               /*longest_vacant=*/0);
+}
+
+// Empty slabs of up to `longest_vacant` pages count as room for those that are longer.
+std::vector<Arena::Occupancy> Arena::SlabsThatFitElsewhere(absl::FunctionRef<bool(size_t slab)> wanted,
+                                                           size_t longest_vacant) const {
+  if (frozen_slabs_ > 0) return {};
+  size_t vacant = 0;
   std::map<std::string_view, std::vector<const Slab*>> with_room;  // By namespace.
   for (const Slab& slab : slabs_) {
     if (slab.used < slab.size) with_room[slab.audience.name_space].push_back(&slab);
+    if (slab.vacant() && slab.size <= longest_vacant) vacant += slab.size;
   }
   std::vector<Occupancy> found;
   for (size_t index = 0; index < slabs_.size(); ++index) {
     const Slab& slab = slabs_[index];
-    if (slab.used == 0 || (audience && slab.Serves(*audience))) continue;
-    size_t room = 0;
+    if (slab.used == 0 || !wanted(index)) continue;
+    size_t room = slab.size > longest_vacant ? vacant : 0;
     for (const Slab* other : with_room[slab.audience.name_space]) {
       if (other->MayTakePagesOf(slab)) room += other->size - other->used;
       if (room >= slab.used) break;
@@ -300,10 +314,20 @@ PageRuns Arena::Copy(PageRun run) {
   PageRuns copies;
   size_t left = run.count;
   {
+    std::vector<io::Descriptor> replaced;  // They are closed after the lock is released.
     std::lock_guard lock(mutex_);
-    for (Slab& slab : slabs_) {
-      if (!slab.MayTakePagesOf(slabs_[SlabOf(run.first)])) continue;
+    const Slab& source = slabs_[SlabOf(run.first)];
+    const auto fill = [&](Slab& slab) {
       while (left > 0 && slab.used < slab.size) left -= copies.emplace_back(Take(slab, left)).count;
+    };
+    for (Slab& slab : slabs_) {
+      if (slab.MayTakePagesOf(source)) fill(slab);
+    }
+    for (size_t index = 0; index < slabs_.size() && left > 0; ++index) {
+      Slab& slab = slabs_[index];
+      if (!slab.vacant() || slab.size == 0 || slab.size >= source.size) continue;
+      replaced.push_back(Assign(index, source.audience));
+      fill(slab);
     }
   }
   if (left > 0) {
@@ -325,9 +349,10 @@ bool Arena::IsEmpty(size_t slab) const {
 size_t Arena::LendableBytes(size_t pages_to_keep) const {
   std::lock_guard lock(mutex_);
   const auto empty = std::ranges::count_if(slabs_, [&](const Slab& slab) { return MayLend(slab); });
-  const size_t unneeded = (free_pages() - std::min(free_pages(), pages_to_keep)) / pages_per_slab_;
-  return slab_bytes() * std::min({static_cast<size_t>(empty), unneeded,
-                                  std::max<size_t>(slab_count() / kMaxLentOneIn, lent_slabs_) - lent_slabs_});
+  const size_t unneeded = free_pages() - std::min(free_pages(), pages_to_keep);
+  const size_t most = slab_count() / kMaxLentOneIn * longest_slab();
+  const size_t pages = std::min(unneeded, most - std::min<size_t>(most, lent_pages_));
+  return std::min(static_cast<size_t>(empty), pages / longest_slab()) * longest_slab() << page_shift_;
 }
 
 io::Descriptor Arena::LendSlab() {
@@ -337,7 +362,7 @@ io::Descriptor Arena::LendSlab() {
     if (!MayLend(slab)) continue;
     io::Descriptor memory = Renew(index);
     slab.lent = true;
-    ++lent_slabs_;
+    lent_pages_ += slab.size;
     free_pages_ -= slab.size;
     return memory;
   }
@@ -346,9 +371,10 @@ io::Descriptor Arena::LendSlab() {
 
 void Arena::ReclaimSlab() {
   std::lock_guard lock(mutex_);
-  std::ranges::find(slabs_, true, &Slab::lent)->lent = false;
-  --lent_slabs_;
-  free_pages_ += pages_per_slab_;
+  Slab& slab = *std::ranges::find(slabs_, true, &Slab::lent);
+  slab.lent = false;
+  lent_pages_ -= slab.size;
+  free_pages_ += slab.size;
 }
 
 size_t Arena::PrivateBytes() const {

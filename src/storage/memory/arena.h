@@ -6,6 +6,8 @@
 // journal/shared-memory.md has the reasons.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <bit>
 #include <cstddef>
@@ -81,17 +83,29 @@ class Arena {
   PageRuns Copy(PageRun run);
   bool IsEmpty(size_t slab) const;
 
+  // What would be left in a slab that has `used` pages, once somebody had given up all that they may.
+  struct Staying {
+    size_t pages = 0;
+    bool fixed = false;  // Some of them cannot move.
+  };
+  using WhatStays = absl::FunctionRef<Staying(size_t slab, size_t used)>;
+  // The pages that the namespace could then be given, if the rest were moved together. See arena_reach.cc.
+  size_t PagesWithinReach(std::string_view name_space, WhatStays what_stays) const;
+
   // An empty slab can be put out of use, so that the node may spend its memory on something else.
   size_t LendableBytes(size_t pages_to_keep) const;
   io::Descriptor LendSlab();  // If one is empty. Closing the result frees its memory.
   void ReclaimSlab();         // One must be lent.
-  size_t lent_bytes() const { return lent_slabs_ * slab_bytes(); }
+  size_t lent_bytes() const { return lent_pages_ << page_shift_; }
   size_t PrivateBytes() const;  // Those in use that are not in shared memory.
 
-  // See arena_resizing.cc for these three. The first two change only slabs that are empty, and Shrink only
-  // one. Grow does nothing, and gives false, unless it can add all.
+  // See arena_resizing.cc for these. The first two change only slabs that are empty, and Shrink only one, on
+  // the way to `wanted` pages. Grow does nothing, and gives false, unless it can add all.
   bool Grow(size_t pages);
-  size_t Shrink(size_t most_pages, io::Descriptor& memory);  // Closing `memory` frees it.
+  bool Shrink(size_t wanted, WhatStays what_stays, io::Descriptor& memory);  // Closing `memory` frees it.
+  // As SlabsToVacate, for those that Shrink would then cut.
+  std::vector<Occupancy> SlabsToCut(size_t wanted, WhatStays what_stays) const;
+  bool CouldShrinkTo(size_t wanted, WhatStays what_stays) const;
   size_t PagesToGrowBy() const;
   bool resized() const { return resized_; }
 
@@ -120,11 +134,12 @@ class Arena {
   size_t page_size() const { return size_t{1} << page_shift_; }
   size_t page_count() const { return page_count_; }
   // How many pages one that is in use can keep from another namespace.
-  size_t pages_blocked_by_one() const { return credentials_ || KernelLoansRevoked() ? pages_per_slab_ : 1; }
+  size_t pages_blocked_by_one() const { return credentials_ || KernelLoansRevoked() ? longest_slab() : 1; }
   bool keeps_namespaces_apart() const { return credentials_ != nullptr; }
-  size_t slab_count() const { return (page_count() + pages_per_slab_ - 1) / pages_per_slab_; }
-  size_t slab_limit() const { return places_.size(); }  // Above the index of any, whatever its size becomes.
-  size_t slab_bytes() const { return pages_per_slab_ << page_shift_; }
+  size_t slab_count() const { return slab_count_; }      // Those that have pages,
+  size_t longest_slab() const { return longest_slab_; }  // and the most that any has.
+  size_t slab_limit() const { return places_.size(); }   // Above the index of any, whatever its size becomes.
+  size_t slab_bytes() const { return pages_per_slab_ << page_shift_; }  // From one's start to the next's.
   size_t free_pages() const { return free_pages_; }
 
  private:
@@ -173,7 +188,11 @@ class Arena {
   io::Descriptor SetSize(size_t index, size_t pages);
   Slab* BestFit(const Audience& audience, size_t count);
   PageRun Take(Slab& slab, size_t most);
-  bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == pages_per_slab_; }
+  bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == longest_slab_; }
+  size_t SlabPagesFor(size_t page_count) const;
+  std::vector<Occupancy> SlabsThatFitElsewhere(absl::FunctionRef<bool(size_t slab)> wanted,
+                                               size_t longest_vacant) const;
+  class Cuts;
 
   const io::MappedRange memory_;
   const int page_shift_;
@@ -194,7 +213,9 @@ class Arena {
   std::atomic<size_t> page_count_;
   std::atomic<bool> resized_ = false;
   std::atomic<size_t> free_pages_;
-  std::atomic<size_t> lent_slabs_ = 0;
+  std::atomic<size_t> slab_count_;
+  std::atomic<size_t> longest_slab_;
+  std::atomic<size_t> lent_pages_ = 0;
   std::atomic<size_t> frozen_slabs_ = 0;  // Changed under `mutex_`.
 };
 

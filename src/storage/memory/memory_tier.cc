@@ -142,6 +142,7 @@ void MemoryTier::Occupy(Replica& replica, std::span<const PageRun> runs) {
   for (const PageRun& run : runs) {
     Occupants& occupants = slabs_[arena_->SlabOf(run.first)];
     occupants.pages += run.count;
+    if (replica.client_pinned) occupants.pinned_pages += run.count;
     occupants.replicas.Insert(replica);
   }
 }
@@ -151,6 +152,7 @@ void MemoryTier::Vacate(Replica& replica, std::span<const PageRun> runs) {
   for (const PageRun& run : runs) {
     Occupants& occupants = slabs_[arena_->SlabOf(run.first)];
     occupants.pages -= run.count;
+    if (replica.client_pinned) occupants.pinned_pages -= run.count;
     occupants.replicas.Erase(replica);
   }
 }

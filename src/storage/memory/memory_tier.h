@@ -59,6 +59,13 @@ class MemoryTier {
 
   // The rest is for passing a slab from one namespace to another, and is in memory_tier_moves.cc.
 
+  static std::span<const PageRun> RunsOf(const Replica& replica);
+  // For a replica that has just been pinned, or is about to be pinned no more.
+  void CountPin(const Replica& replica, bool pinned);
+  // By slab, what no eviction frees.
+  enum Beside { kPins = 1, kViews = 2, kPinsAndViews = kPins | kViews };
+  std::vector<Arena::Staying> Staying(Beside beside) const;
+
   // The first of these slabs that holds only replicas that nobody is using.
   std::optional<size_t> FirstMovable(std::span<const Arena::Occupancy> slabs) const;
   // Moves up to `max_pages` to other slabs, and says how many. None if its next replica is referenced.
@@ -86,6 +93,7 @@ class MemoryTier {
   // The listed replicas that have pages in a slab.
   struct Occupants {
     size_t pages = 0;
+    size_t pinned_pages = 0;
     ReplicaTree replicas;
   };
 

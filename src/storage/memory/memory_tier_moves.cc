@@ -3,6 +3,37 @@
 
 namespace rangewell::storage {
 
+std::span<const PageRun> MemoryTier::RunsOf(const Replica& replica) {
+  if (replica.memory == nullptr) return {};
+  const Unpacked* copy = UnpackedOf(replica);
+  return copy != nullptr ? copy->object->runs() : static_cast<const PackedObject*>(replica.memory)->runs();
+}
+
+void MemoryTier::CountPin(const Replica& replica, bool pinned) {
+  for (const PageRun& run : RunsOf(replica))
+    slabs_[arena_->SlabOf(run.first)].pinned_pages += pinned ? run.count : -size_t{run.count};
+}
+
+std::vector<Arena::Staying> MemoryTier::Staying(Beside beside) const {
+  const bool pins = (beside & kPins) != 0;
+  std::vector<Arena::Staying> staying(slabs_.size());
+  for (size_t slab = 0; pins && slab < slabs_.size(); ++slab) staying[slab].pages = slabs_[slab].pinned_pages;
+  if ((beside & kViews) == 0) return staying;
+  const auto count = [&](const StoredObject& object, bool counted) {
+    if (!object.viewed()) return;
+    for (const PageRun& run : object.owned_runs()) {
+      Arena::Staying& slab = staying[arena_->SlabOf(run.first)];
+      slab.pages += counted ? 0 : run.count;
+      slab.fixed = true;
+    }
+  };
+  for (const Unpacked& copy : watched_) count(*copy.object, pins && copy.replica.client_pinned);
+  for (const Lingering& entry : lingering_) {
+    if (const ObjectRef object = entry.object.lock()) count(*object, false);
+  }
+  return staying;
+}
+
 // Relays and lingering objects are in the arena's count of a slab, and not in the tier's.
 std::optional<size_t> MemoryTier::FirstMovable(std::span<const Arena::Occupancy> slabs) const {
   std::vector<bool> referenced(slabs_.size());

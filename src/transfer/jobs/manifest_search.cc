@@ -35,6 +35,7 @@ void ManifestSearch::Answered(wire::Response* response) {
   if (manifest)
     age_ = {std::chrono::microseconds(std::min(response->unused_us(), kLongestUnusedMicros)),
             response->followers(), response->being_read(), wire::FromPinMillis(response->pinned_ms())};
+  in_doubt_ = manifest && response->kept_size() > 0 && !response->kept(0);
   node_requests_.clear();
   std::exchange(done_, nullptr)(std::move(manifest));
 }

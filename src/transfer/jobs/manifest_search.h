@@ -25,6 +25,7 @@ class ManifestSearch {
   bool all_lack_it() const { return lacking_ == holders_; }
   bool nobody_listens() const { return nobody_listens_; }  // At any of their addresses.
   Age age() const { return age_; }                         // At the holder that gave the manifest.
+  bool in_doubt() const { return in_doubt_; }  // That holder has it only on a drive that is not sound.
 
  private:
   void Answered(wire::Response* response);
@@ -35,6 +36,7 @@ class ManifestSearch {
   size_t lacking_ = 0;
   bool needs_lease_ = false;
   bool nobody_listens_ = false;
+  bool in_doubt_ = false;
   Age age_;
   std::function<void(Manifest::Ptr)> done_;
   std::vector<std::unique_ptr<NodeRequest>> node_requests_;

@@ -75,7 +75,7 @@ TEST_F(PinnedSpares, NorDoesAKeeperWhoseReplicaIsBeingRead) {
 
 TEST_F(PinnedSpares, PinsThatComeAndGoMakeNoYoungSpareOld) {
   const Version older = Put(kSize);
-  while (arena_->free_pages() * arena_->page_size() >= 4 * kSize) Put(kSize);
+  while (arena_->free_pages() * arena_->page_size() >= 6 * kSize) Put(kSize);
   const Version young = Put(kSize), pinned = Put(kSize);
   MakeSpare(young);
   for (int i = 0; i < 20; ++i) Pin(pinned, 1h), Pin(pinned, 0s);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/limits.h"
+#include "node/store.h"
 
 namespace rangewell::node {
 namespace {
@@ -25,7 +26,8 @@ class FullCache : public testing::Test {
   }
 
   std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(16 * kMiB));
-  RelayCache cache_{arena_, {.wanted = [](const Version&) {}, .lost = [](const Relay&) {}}};
+  Store store_{arena_, {.on_loss = [] {}, .on_wanted = [](const Version&) {}}};
+  RelayCache& cache_ = store_.relays();
   PageRuns replicas_;
 };
 

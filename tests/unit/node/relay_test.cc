@@ -9,6 +9,7 @@
 #include "base/part_checker.h"
 #include "node/relay/relay_cache.h"
 #include "node/serve/span_source.h"
+#include "node/store.h"
 #include "server_keys.h"
 #include "storage/memory/object_cursor.h"
 
@@ -117,7 +118,8 @@ class Relayed : public testing::Test {
 
   std::mt19937_64 random_{1};
   std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(256 * kMiB));
-  RelayCache cache_{arena_, {.wanted = [](const Version&) {}, .lost = [](const Relay&) {}}};
+  node::Store store_{arena_, {.on_loss = [] {}, .on_wanted = [](const Version&) {}}};
+  RelayCache& cache_ = store_.relays();
   std::vector<std::byte> data_;
   Manifest::Ptr manifest_;
   ObjectRef replica_;

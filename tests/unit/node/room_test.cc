@@ -74,7 +74,8 @@ class RoomTest : public testing::Test {
   // As a Repairer makes them, until there is no room. Gives how many it made.
   int Copy() {
     for (int made = 0;; ++made, RunDrives()) {
-      for (int waits = 0; waits < 10 && store_->room_maker().OfferForRepair(VersionFor(written_), size_);
+      for (int waits = 0;
+           waits < 10 && store_->room_maker().OfferForRepair(VersionFor(written_), name_space_, size_);
            ++waits)
         RunDrives();
       if (store_->room_maker().room().free < size_ || evictions() > 0) return made;
@@ -235,7 +236,7 @@ TEST_F(RoomTest, ABurstOfATwelfthOfMemoryEvictsNothingWithOrWithoutThem) {
     Start(16 * kMiB, {64 * kMiB});
     Put(200);
     if (copies) {
-      store_->room_maker().OfferForRepair(VersionFor(written_), size_), RunDrives();
+      store_->room_maker().OfferForRepair(VersionFor(written_), name_space_, size_), RunDrives();
       while (store_->room_maker().room().free >= size_)
         Write(Arrival::kRepair);  // The drive lags from now on.
       ASSERT_GT(written_, 200U);

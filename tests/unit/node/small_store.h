@@ -8,6 +8,7 @@
 
 #include "node/store/pinning.h"
 #include "node/store/spare_offers.h"
+#include "server_keys.h"
 #include "storage/fake_drive.h"
 
 namespace rangewell::node {
@@ -26,6 +27,10 @@ class SmallStore : public testing::Test {
                                         .on_earlier_expiry = [this] { sweep_due_ = true; }});
   }
 
+  void StartWithSecret(uint64_t memory) {
+    Start(memory, std::make_shared<access::Credentials>(ServerKeys()));
+  }
+
   void AddDrive(uint64_t bytes) {
     drive_ = std::make_shared<storage::FakeDrive>(bytes);
     store_->AddDrives({{drive_}, 1e9}, /*log_id=*/1);
@@ -39,6 +44,19 @@ class SmallStore : public testing::Test {
       store_->spares().Shed(kKeeper, kept, kNever);
     }
     while (drive_ && !drive_->pending.empty()) drive_->Run();
+  }
+
+  void RunDriveButForWrites() {
+    const auto writes = [](const storage::Drive::Transfer& one) {
+      return one.direction != storage::Drive::Transfer::kRead;
+    };
+    for (size_t i = 0; i < drive_->pending.size();) {
+      if (std::ranges::any_of(drive_->pending[i].first, writes)) {
+        ++i;
+      } else {
+        drive_->RunOne(i);
+      }
+    }
   }
 
   // Nothing if it found no room.
@@ -58,7 +76,7 @@ class SmallStore : public testing::Test {
     }
     std::vector<uint32_t> checksums(object->parts().count());
     for (size_t part = 0; part < checksums.size(); ++part) checksums[part] = object->Mark(part);
-    const Manifest::Ptr manifest = Manifest::Make(size, checksums, "");
+    const Manifest::Ptr manifest = Manifest::Make(size, checksums, attributes_);
     RW_CHECK(store_->Seal(version, *object, manifest) &&
              store_->Publish(key, version, manifest->Digest(), {}));
     now_ += 1us;
@@ -78,6 +96,7 @@ class SmallStore : public testing::Test {
   StoreStats stats() const { return store_->stats(); }
 
   Time now_;
+  std::string attributes_;
   bool sweep_due_ = false;
   bool has_spares_ = false;
   uint64_t written_ = 0;

@@ -920,7 +920,7 @@ TEST_F(StoreWithDisk, ButARepairStillFindsNoRoomBesideIt) {
       if (hangs) RunPostsOfStalled();
       if (tries < 10) continue;  // Until the node has noticed.
       const Version next = VersionFor(puts_);
-      store_->room_maker().OfferForRepair(next, kSize);
+      store_->room_maker().OfferForRepair(next, "space", kSize);
       ObjectRef trial = store_->Begin(KeyFor(puts_), next, kSize, cause_);
       const bool fits = trial && store_->Grow(next, *trial, kSize, cause_);
       if (trial) store_->Withdraw(next, std::exchange(trial, nullptr));

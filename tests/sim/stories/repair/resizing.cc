@@ -1,4 +1,5 @@
 // A node that shrinks loses no object for which the pool has room.
+#include "node/store/disk.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -142,6 +143,23 @@ TEST_P(Resizing, WaitsForAPausedNodeThatHasRoom) {
   EXPECT_EQ(WithHolders(1), 30);
 }
 
+TEST_P(Resizing, ANodeThatItsOwnersHaveGivenUpOnDropsNothing) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 30, 1);
+  Program& other = sim->AddNode(kMemory);
+  sim->AwaitServing();
+  sim->RunFor(2s);
+  CutFromMetas(node());
+  Cut(node(), other);
+  const auto report = Resize(kMiB, [&] {
+    sim->RunFor(30s);
+    Heal();
+  });
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_EQ(report->evicted.replicas, 0);
+  EXPECT_EQ(WithHolders(1), 30);
+}
+
 TEST_P(Resizing, ButNotForOneThatHasBeenAwayForAMinute) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
   Fill("", 30, 1);
@@ -153,6 +171,71 @@ TEST_P(Resizing, ButNotForOneThatHasBeenAwayForAMinute) {
   const auto report = Resize(kMiB);
   ASSERT_TRUE(report.ok()) << report.status().ToString();
   EXPECT_GT(report->evicted.replicas, 0);
+}
+
+TEST_P(Resizing, UsesTheRoomOfANodeThatHasJustGrown) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 30, 1);
+  Program& other = sim->AddNode(2 * kMiB);
+  sim->AwaitServing();
+  bool resized = false;
+  sim->Resize(0, other, kSize / 2, 50s, [&](const auto& report) { resized = report.ok(); });
+  Until([&] { return resized; });
+  sim->RunFor(10s);
+  sim->Resize(0, other, kMemory, 50s, [&](const auto& report) { resized = !report.ok(); });
+  Until([&] { return !resized; });
+  const auto report = Resize(kMiB);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_EQ(WithHolders(1), 30);
+}
+
+// No order's answer and no heartbeat has told the owners of that room.
+TEST_P(Resizing, AndRoomThatHasJustBeenFreed) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory});
+  Fill("", 30, 1);
+  Program& other = sim->AddNode(kMemory);
+  sim->AwaitServing();
+  const Version version = NewVersion("space/filler", {});
+  auto filler = other.node->store().Begin("space/filler", version, kMemory);
+  ASSERT_TRUE(filler && other.node->store().Grow(version, *filler, kMemory));
+  sim->RunFor(10s);
+  other.node->store().Withdraw(version, std::exchange(filler, nullptr));
+  const auto report = Resize(kMiB);
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_EQ(WithHolders(1), 30);
+}
+
+TEST_P(Resizing, SideBySideInAFullPoolEnds) {
+  Begin({.nodes = 4, .node_memory = kMemory});
+  Fill("", 75, 0);
+  sim->RunFor(10s);
+  uint64_t moved = 0;
+  int ended = 0;
+  for (Program& each : sim->nodes()) {
+    sim->Resize(0, each, kMemory * 3 / 4, 30s, [&](const Result<ResizeReport>& report) {
+      ++ended;
+      ASSERT_TRUE(report.ok()) << report.status().ToString();
+      moved += report->moved.replicas;
+    });
+  }
+  Until([&] { return ended == 4; });
+  EXPECT_LE(moved, 30U);
+  EXPECT_EQ(WithHolders(0), 0);
+}
+
+TEST_P(Resizing, ItShedsNothingForADriveThatIsNotSound) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kMemory, .drives = 1});
+  Program& other = sim->AddNode(2 * kMiB);
+  sim->AwaitServing();
+  for (Program& each : sim->nodes()) each.media[0].one_write_fails_in = 0;
+  Fill("", 30, 2);
+  other.media[0].one_write_fails_in = 1;
+  Until([&] { return other.node->store().disk()->tier().logs()[0]->resting(); });
+  const auto report = Resize(2 * kMiB);
+  other.media[0].one_write_fails_in = 0;
+  ASSERT_TRUE(report.ok()) << report.status().ToString();
+  EXPECT_LE(report->shed.bytes, other.memory);
+  EXPECT_GE(report->left_on_disk.replicas, 10);
 }
 
 TEST_P(Resizing, UsesTheFreeRoomOfItsDrive) {
