@@ -16,7 +16,7 @@
 | --- | --- |
 | vLLM | The front end's `arrival_time`. A streaming session keeps that of its first turn |
 | SGLang | For each page, the arrival of the last request that put it into the tree or passed through it |
-| LMCache | The last lookup under that salt |
+| LMCache | The last lookup of that chunk. For a chunk of an answer, which nobody looks up, the last under its salt |
 
 For SGLang I first meant to keep one time for each salt. Under `write_back`, a later request of that user would then have made all their erased pages look new. The review's rule, to save no salted page under that policy, would have been safe too, and cost those users the pool.
 
@@ -25,4 +25,5 @@ The three scripts reach their cases and show no harm.
 
 **The price.** Salted state is not matched while no meta server answers, nor loaded once the leases have ended. The rest is in the page above.
 
-**Not covered.** LMCache's stores name no request. A store of an erased request passes if another request under the same salt was looked up after the erasure, or if LMCache's server was paused with the lookup itself still unread.
+**Not covered.** LMCache's stores name no request. A late chunk of an erased answer passes if another request under the same salt was looked up after the erasure. No lookup reaches it without its prompt's chunks, but it lies in the pool. That is the marked case of `test_an_erased_requests_late_store_is_refused_though_its_salt_is_used_again`.
+At first all chunks went by their salt, and its other case failed too. I found no way to pass a time from vLLM through LMCache's server, which gives its plug-ins only keys and bytes. A lookup that a paused LMCache reads only after the erasure also counts as later.

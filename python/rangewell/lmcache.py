@@ -74,7 +74,8 @@ class RangewellConnector:
         self._prefix = f"lmcache/{_fp8_format()}/{name}/"
         self._link = Link(self._settings, lambda pool: pool, _log)
         self._warnings = ThrottledLog(_log)
-        self._arrivals = erasure.Arrivals()  # By folder. A request shows first as a lookup of its chunks.
+        # A request shows first as a lookup of its prompt's chunks. Those of its answer go by their folder.
+        self._arrivals = erasure.Arrivals()
         self._numbers = itertools.count()
         self._completions: collections.deque[Completion] = collections.deque()
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -104,7 +105,8 @@ class RangewellConnector:
         return self._bell
 
     def submit_batch_exists(self, keys: list[str]) -> int:
-        self._arrivals.note({_folder_of(self._name_of(key)) for key in keys}, time.time())
+        names = list(filter(erasure.is_erasable, map(self._name_of, keys)))
+        self._arrivals.note([*names, *set(map(_folder_of, names))], time.time())
         return self._submit("match", self._exists, keys, [], self._settings.match_timeout)
 
     def submit_batch_get(self, keys: list[str], buffers: list[memoryview]) -> int:
@@ -232,8 +234,9 @@ class RangewellConnector:
         outcomes: list[bool | Exception] = []
         chunks = zip(keys, buffers, strict=True)
         for folder, same in itertools.groupby(chunks, lambda chunk: _folder_of(chunk[0])):
-            as_of = erasure.as_of(folder, self._arrivals.earliest([folder]))
-            outcomes += pool.put_many(list(same), seconds_until(deadline), _as_of=as_of)
+            batch = list(same)
+            arrived = self._arrivals.earliest((key for key, _ in batch), otherwise=folder)
+            outcomes += pool.put_many(batch, seconds_until(deadline), _as_of=erasure.as_of(folder, arrived))
         self._warn_of(outcomes, "A save in Rangewell failed")
         _log.debug("Rangewell was given %s", keys)
         stored = (buffer for buffer, outcome in zip(buffers, outcomes, strict=True) if outcome is True)

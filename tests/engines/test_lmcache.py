@@ -23,6 +23,7 @@ from engines.harness.pool_site import SETTINGS, PoolSite, pool_that_is_down
 from engines.harness.server import Server
 from engines.harness.support import damage, random_tokens, write_adapter
 from engines.harness.vllm_server import CPU_RELEASE, VllmServer
+from known.harm import known_issue, promise
 from local_pool import contents, eventually
 from rangewell import kv
 from rangewell.lmcache import IDENTITY_MARK, RangewellConnector
@@ -152,6 +153,28 @@ def test_a_salts_chunks_can_be_erased(site):
 
     eventually(a_new_request_is_stored)
     adapter.close()
+
+
+@pytest.mark.parametrize("late", ["prompt", pytest.param("answer", marks=known_issue())])
+def test_an_erased_requests_late_store_is_refused_though_its_salt_is_used_again(site, late):
+    site.heal()
+    prompt, answer, later = (
+        [encode_storage_key(dataclasses.replace(key, cache_salt="alice"))] for key in make_object_keys(3)
+    )
+    with contextlib.closing(RangewellConnector(pool=site.cluster.address, **UNMARKED)) as adapter:
+
+        def is_stored_after_a_lookup(keys: list[str], looked_up: list[str]) -> bool:
+            adapter.submit_batch_exists(looked_up)
+            eventually(adapter.drain_completions)
+            adapter.submit_batch_set(keys, [memoryview(bytes(8))])
+            return bool(eventually(adapter.drain_completions)[0][1])
+
+        adapter.submit_batch_exists(prompt)
+        eventually(adapter.drain_completions)
+        site.pool.clear(prefix=kv.key_prefix("alice"))
+        eventually(lambda: is_stored_after_a_lookup(later, later))
+        erased = prompt if late == "prompt" else answer
+        promise(not is_stored_after_a_lookup(erased, later), "the erased request's chunk was stored")
 
 
 def test_a_host_whose_gpus_have_amds_own_fp8_shares_nothing_with_others(site, client, monkeypatch):

@@ -44,6 +44,8 @@ class Arrivals:
             while len(self._times) > self._max_names:
                 self._times.popitem(last=False)
 
-    def earliest(self, names: Iterable[str]) -> float:
+    def earliest(self, names: Iterable[str], *, otherwise: str = "") -> float:
+        """A name that is not known takes the time of the name `otherwise`, if that is."""
         with self._lock:
-            return min((self._times.get(name, self._began) for name in names), default=self._began)
+            unknown = self._times.get(otherwise, self._began)
+            return min((self._times.get(name, unknown) for name in names), default=unknown)
