@@ -14,3 +14,6 @@ The rule about loopback is gone: a caller on another host has no user.
 **The cost.** One question to the kernel for each call without a token. A service that other users are meant to call needs `--insecure`, even if the pool has it.
 
 **The test.** `test_without_a_secret_another_user_is_served_only_on_purpose`, on all five routes.
+
+**A revoked token was answered once more.** A new tester, a model, found that its next match got 200, with no hosts. The match came from the client's cached placements, and the denials of the explain that follows were dropped. They now fail the call.
+The test is `test_a_match_from_the_cache_fails_if_the_token_has_since_been_revoked`. It injects the denial, since a first test with a real revocation passed without the fix too. The list of models, which that token could read a moment before, may still come once from the cache.

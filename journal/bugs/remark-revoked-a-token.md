@@ -51,3 +51,6 @@ A running server that refuses a file takes every `revoke NAME` in it, wherever o
 The tester's script counts that as harm too, with `# do_not_revoke one`, so its first half now fails and its second passes. No rule can satisfy both: that line is also `# do_not_` with a revocation appended. An exception for `_` would pass the script, and lose that revocation.
 
 **The test.** `test_a_remark_that_could_be_a_revocation_is_one_until_it_is_reworded` replaces `test_a_remark_revokes_nothing`, which asserted the opposite.
+
+A new tester, a model, then tried 21 appends to an open line. `"revoke a"` with its quotes was lost after a remark, and `pool ID` after `revoke a` made `a` valid again. In a refused file a name now ends at the first sign that no name may have, and a name that is stuck to `pool ID` is read both ways. The two tests have those lines.
+Left: a secret that is typed straight after `revoke a`, if both reach the server in one look. Nothing says where the name ends. The file is refused, with an error in the log.

@@ -37,23 +37,28 @@ std::optional<std::vector<std::string>> Revocations(const std::string& line) {
     // Another such line may have been appended where a newline was missing. Both readings count.
     if (&item != &items.back() && absl::EndsWithIgnoreCase(item, kRevoke))
       add(item.substr(0, item.size() - kRevoke.size()));
+    if (&item != &items.back() && item.ends_with("pool") && ParsePoolId(items.back()).ok())
+      add(item.substr(0, item.rfind("pool")));
   }
   return names;
 }
 
-// What the line would revoke if it began at `from`, or anywhere after that.
+// What the line would revoke if it began at `from`, or anywhere after that, and each name ended where it
+// must.
 std::set<std::string> PossibleRevocations(const std::string& line, size_t from) {
   std::set<std::string> all;
   for (size_t at = from; at < line.size(); ++at) {
-    if (const auto names = Revocations(line.substr(at))) all.insert(names->begin(), names->end());
+    for (const std::string& item : Revocations(line.substr(at)).value_or(std::vector<std::string>())) {
+      const auto end = std::ranges::find_if(item, [](char letter) { return !IsName({&letter, 1}); });
+      if (end != item.begin()) all.emplace(item.begin(), end);
+    }
   }
   return all;
 }
 
 // `# do not revoke a` is also what appending `revoke a` makes of a last line `# do not `.
 bool RemarkCouldBeARevocation(const std::string& line) {
-  const auto begins_as_name = [](const std::string& name) { return IsName(name.substr(0, 1)); };
-  return std::ranges::any_of(PossibleRevocations(line, line.find('#')), begins_as_name);
+  return !PossibleRevocations(line, line.find('#')).empty();
 }
 
 }  // namespace

@@ -119,6 +119,8 @@ class Calls:
         hosts: dict[str, dict[str, int]] = collections.defaultdict(lambda: {"memory": 0, "disk": 0})
         places = self.pool.explain_many([piece.key for piece in pieces], timeout=self._timeout)
         for piece, place in zip(pieces, places, strict=True):
+            if isinstance(place, rangewell.Denied):  # The match may have come from the client's cache.
+                raise place
             blocks = min(piece.stop, needed.stop) - max(piece.start, needed.start)
             if blocks > 0 and not isinstance(place, Exception):
                 best = {host_of(node): tier for node, tier in place.tiers.items() if tier == "disk"}

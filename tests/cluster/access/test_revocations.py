@@ -22,7 +22,7 @@ def is_denied(cluster: LocalPool, token: str) -> bool:
 
 def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
     cluster = start_pool(secure=True, nodes=1, metas=1, replicas=1)
-    names = [*"abcdefghijkmnop", LONG_NAME, "lost"]
+    names = [*"abcdefghijkmnopq", LONG_NAME, "lost"]
     tokens = {name: make_token(cluster, "read", "chat", name=name) for name in names}
     secret = cluster.directory / "secret"
     replace(
@@ -36,6 +36,7 @@ def test_a_revocation_holds_however_it_is_typed(start_pool) -> None:
         "revoke\u00a0i",
         f"revoke={LONG_NAME}",
         "revoke j" + "revoke k # stolen",  # Appended where the last newline was missing.
+        "revoke q" + f"pool {cluster.id}",
         "revoke m" + "Revoke n",
         "revoke o" + "revoke=p",
         "# not revoked: lost, which is safe to revoke?",
@@ -53,6 +54,7 @@ REMARKS = [
     "# unrevoke lost",
     "# do_not_revoke lost",
     "# TODO:revoke lost",
+    '# note"revoke lost"',
     "revoke other # but do not revoke lost",
 ]
 

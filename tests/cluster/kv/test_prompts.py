@@ -177,6 +177,16 @@ def test_a_caller_may_do_what_its_own_token_allows(start_pool) -> None:
         assert match(pool, TOKENS, "alice").tokens == 0
 
 
+def test_a_match_from_the_cache_fails_if_the_token_has_since_been_revoked(
+    pool: rangewell.Pool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    save(pool, TOKENS)
+    denial = rangewell.Denied("the token has been revoked")
+    monkeypatch.setattr(rangewell.Pool, "explain_many", lambda _, keys, timeout: [denial] * len(keys))
+    with pytest.raises(rangewell.Denied):
+        Calls(pool, PATIENCE).match(bodies.Body("chat", TOKENS))
+
+
 CALL_AS_ANOTHER = """
 import encodings.idna, http.client, os, sys
 os.setuid(65534)
