@@ -37,3 +37,5 @@ The doubt is so settled before the first call. The checks after it are deleted: 
 
 **The tests.** `test_nor_does_it_while_its_own_is_silent` replaces `test_a_client_that_hears_a_second_pool_late_uses_neither`, which asserted the wrong read. `test_a_server_that_has_just_left_keeps_no_client_out` holds the other side.
 Two tests that began by connecting past a paused server of another pool now get their stranger after they have connected.
+
+The tester's script gives both of its pools one id, so it still shows harm: no client can tell those apart, with or without `ID@`. A copy that only gives them two ids showed 49 wrong reads at `9042ab2a`, and a refusal now.
