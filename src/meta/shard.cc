@@ -89,7 +89,7 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   } else if (catalog_.UnheardOf(nullptr).awaited) {
     standing = Catalog::Standing::kUnknown;
   }
-  if (standing == Catalog::Standing::kLost && catalog_.UnheardOf(entry).stuck)
+  if (standing == Catalog::Standing::kLost && catalog_.UnheardOf(entry).may_be_heard)
     standing = Catalog::Standing::kUnknown;
   reports_.AskAbout(entry, NodeReports::For::kReader);
   if (standing == Catalog::Standing::kReadable)

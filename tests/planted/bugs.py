@@ -1165,8 +1165,8 @@ BUGS = [
     Bug(
         "listing: it does not wait for unknown inventories",
         "src/meta/index/listing.cc",
-        "unknown.awaited || unknown.stuck",
-        "unknown.stuck",
+        "unknown.awaited || unknown.may_be_heard",
+        "unknown.may_be_heard",
     ),
     Bug(
         "disks: an owner keeps no drop notes",

@@ -258,13 +258,14 @@ void Catalog::Count(NodeId node, Unheard& unheard) const {
   const NodeInfo& info = services_.roster[node];
   unheard.leased |= place == Places::kMember;
   unheard.may_list |= place == Places::kMember && !info.succeeded();
+  unheard.may_be_heard |= place == Places::kMember && services_.membership.closings().leavers_may_serve();
   // It is asked for early, so that it rises in the very entry that makes the node absent.
   unheard.above_floor |= place == Places::kMember ? !info.up() : tenure_.places().IsAboveFloor(node);
   if (place == Places::kAbsent && tenure_.attachments().IsStuck(node)) {
     const Time now = services_.loop.Now();
     const Attachment& trial = tenure_.attachments()[node];
     const bool lasts = trial.state != Attachment::kDetached && now > trial.asked + 2 * kSilenceLimit;
-    unheard.stuck |= lasts || now < taken_over() + kStuckNodeHoldsUpMissesFor;
+    unheard.may_be_heard |= lasts || now < taken_over() + kStuckNodeHoldsUpMissesFor;
   } else {
     unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(info);
   }

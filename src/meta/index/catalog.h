@@ -25,7 +25,8 @@ class Catalog {
     bool may_list = false;     // The same, but for succeeded runs, which a repair does not wait for.
     bool passed_by = false;    // A change needs a tombstone.
     bool above_floor = false;  // One is down or absent, and cannot be passed by until the floor has risen.
-    bool stuck = false;  // One is heard but cannot list. For a while that holds up misses, but no change.
+    // One holds up misses though it is not awaited. It cannot list, or may be serving beyond a partition.
+    bool may_be_heard = false;
   };
 
   Catalog(Services& services, Tenure& tenure) : services_(services), tenure_(tenure) {}

@@ -19,7 +19,7 @@ bool AddIfItExists(Catalog& catalog, const Entry& entry, wire::Listing& listing)
   if (entry.phase == Entry::kPreparing) return true;
   const uint64_t now_ms = catalog.UnixMillis();
   const Catalog::Standing standing = catalog.StandingOf(entry);
-  if (standing == Catalog::Standing::kLost) return !catalog.UnheardOf(&entry).stuck;
+  if (standing == Catalog::Standing::kLost) return !catalog.UnheardOf(&entry).may_be_heard;
   if (standing == Catalog::Standing::kUnknown || !entry.described) return false;
   wire::Listing::Object& object = *listing.add_objects();
   object.set_key(entry.key.substr(NamespaceOf(entry.key).size() + 1));
@@ -35,7 +35,7 @@ wire::Message TooSoon() {
 }  // namespace
 
 wire::Message ListObjects(Catalog& catalog, const wire::List& list) {
-  if (const Catalog::Unheard unknown = catalog.UnheardOf(nullptr); unknown.awaited || unknown.stuck)
+  if (const Catalog::Unheard unknown = catalog.UnheardOf(nullptr); unknown.awaited || unknown.may_be_heard)
     return TooSoon();
   wire::Message answer;
   wire::Listing& listing = *answer.mutable_listing();

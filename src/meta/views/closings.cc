@@ -23,6 +23,7 @@ void Closings::Follow(const ViewLog& log, const wire::PoolMap& map, const Watche
   std::erase_if(closings_, [&](const auto& closing) { return log.FindView(closing.first) == nullptr; });
   news_.Clear();
   awaited_servers_.clear();
+  leavers_may_serve_ = false;
   const std::vector<View>& views = log.views();
   RunHashes later = views.size() > 1 ? log.latest().members : RunHashes();
   for (size_t i = views.size() - 1; i-- > 0;) {
@@ -82,7 +83,9 @@ bool Closings::HasRunOut(const Superseded& old, const ViewLog& log, const wire::
     progress.set_view(view.number);
     *news_.add_progress() = std::move(progress);
   }
-  if (closing.closed == kNever && !old.leavers.empty() && now >= closing.superseded + kLeaseWait) {
+  const bool may_serve = closing.closed == kNever && !old.leavers.empty();
+  leavers_may_serve_ |= may_serve;
+  if (may_serve && now >= closing.superseded + kLeaseWait) {
     for (const wire::StoredView::Server* server : unheard) awaited_servers_.insert(server->address());
   }
   return false;

@@ -22,6 +22,8 @@ class Closings {
   const wire::ViewDelta& news() const { return news_; }  // Its `retired` and `progress`, for the next entry.
   // The addresses of the servers whose silence keeps a view from closing, beyond the usual wait.
   const std::set<std::string>& awaited_servers() const { return awaited_servers_; }
+  // Whether such a server may be hearing silent members, and renewing their leases. It needs no usual wait.
+  bool leavers_may_serve() const { return leavers_may_serve_; }
 
  private:
   // A server has been seen to have read the next view, or else to have left the map.
@@ -49,6 +51,7 @@ class Closings {
   std::map<uint64_t, Closing> closings_;  // By the view's number.
   wire::ViewDelta news_;
   std::set<std::string> awaited_servers_;
+  bool leavers_may_serve_ = false;
 };
 
 }  // namespace rangewell::meta

@@ -84,6 +84,21 @@ TEST_P(ClosedViews, AfterAPowerCutThatLeavesAServerDeadReadsGoOnAndChangesWaitUn
   EXPECT_TRUE(Remove("k").yes);
 }
 
+TEST_P(ClosedViews, WhatAServersNodesServeBeyondAPartitionIsNoMiss) {
+  Begin({.nodes = 5, .shards = 1});
+  Put("k", /*replicas=*/1);
+  Program &holder = *Holders("k").at(0), &near = NodeOtherThan(holder);
+  Program& beyond = GetParam() % 2 == 0 ? Owner("k") : Standby("k");
+  Program& other = sim->metas()[&beyond == &sim->metas()[0] ? 1 : 0];
+  sim->RunFor(12s);
+  Cut(beyond.id(), sim->ledger().place().id), Cut(beyond, other), Cut(beyond, Client(1));
+  for (const Program& node : sim->nodes()) Cut(node, &node == &near ? beyond : other);
+  for (int i = 0; i < 60; ++i, sim->RunFor(500ms))
+    EXPECT_NE(sim->Await(sim->Stat(1, "k", 200ms)).status.code(), Code::kMiss);
+  EXPECT_TRUE(holder.node->store().leases().CoverAll(holder.process->Now()));
+  EXPECT_CODE(sim->Await(sim->Stat(1, "never put")), kMiss);
+}
+
 // No node that runs can say that it was in one of those views.
 TEST_P(ClosedViews, AViewWithoutNamesClosesOnceEveryNodeRunsAgain) {
   Begin({.nodes = 2, .metas = 3, .shards = 1});

@@ -330,7 +330,8 @@ TEST_P(Leases, NothingIsRemovedWhileAViewGoesOnBeyondAPartition) {
   Partition(4);
   if (GetParam() % 3 != 0) Restart(*owner);
   ExpectServedFor(50s);
-  EXPECT_CODE(Read("absent"), kMiss);
+  // A restarted owner does not know which keys those nodes have.
+  EXPECT_EQ(Read("absent").status.code(), GetParam() % 3 != 0 ? Code::kUnavailable : Code::kMiss);
   const Call& remove = Remove("k");
   EXPECT_CODE(remove, kUnavailable);
   EXPECT_NE(remove.status.message().find(standby->address), std::string::npos) << remove.ToString();
@@ -387,8 +388,9 @@ TEST_P(Leases, AViewThatDiedWithItsServerHoldsChangesUpUntilThatIsKnownToBeGone)
     sim->Kill(*program, /*lose_power=*/true);
   sim->AddNode(), sim->AddNode();
   sim->RunFor(30s);
-  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_CODE(Read("k"), kUnavailable);
   EXPECT_CODE(Put("k"), kUnavailable);
+  EXPECT_CODE(Read("other"), kMiss);
   EXPECT_TRUE(Put("other").yes);
 
   if (GetParam() % 2 == 0) {

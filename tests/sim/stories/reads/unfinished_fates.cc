@@ -15,10 +15,12 @@ TEST_P(Story, AnUnfinishedPutWhoseHoldersDiedIsNotCalledEvictedByAnHeir) {
   sim->RunFor(100ms);
   sim->Pause(Client(0));
   sim->Kill(first);
-  sim->Kill(Owner("k"));
+  Program& owner = Owner("k");
+  sim->Kill(owner);
   sim->Start(second);
   sim->RunFor(20s);
   sim->Resume(Client(0));
+  EXPECT_TRUE(sim->Forget(owner.address).ok());  // Every node died with it, so there is no miss until then.
   sim->RunFor(1s);
   const Call& read = Read("k", 1);
   EXPECT_CODE(read, kMiss);
