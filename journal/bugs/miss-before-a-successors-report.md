@@ -8,4 +8,7 @@
 
 **Fix.** In `Catalog::SilentAt`, an earlier run is awaited until a successor with disks has reported, if that dialed before the address had been silent for a lease.
 
+**The fix had a bug,** which a tester, a model, found on real processes. Each new stream of the successor began that wait again, so a node on a link that lost large packets held up every put and miss for 3 s in each 4.
+Only its first stream counts now: `AnUnknownRunIsNotAwaitedAgainWithEachStreamOfItsSuccessor`.
+
 **Cost.** Up to one round trip more for misses, at the end of that lease.

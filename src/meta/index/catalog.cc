@@ -240,9 +240,10 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
   if (tenure_.places().IsForgotten(node.id)) return kLongAgo;
   if (SuccessorIsListing(node)) {
     // If the index does not know this run, the successor is awaited for its own sake once it has reported.
+    // It has one stream to do that, or a bad link would begin the wait again and again.
     const NodeInfo& successor = *services_.roster.SuccessorOf(node);
-    if (index().Knows(node.id) ||
-        (!successor.was_long_unheard && tenure_.attachments().StateOf(successor.id) < Attachment::kReported))
+    if (index().Knows(node.id) || (successor.stream == 1 && !successor.was_long_unheard &&
+                                   tenure_.attachments().StateOf(successor.id) < Attachment::kReported))
       return services_.loop.Now() + kLease;
   }
   if (tenure_.places().PlaceOf(node.id) == Places::kMember)

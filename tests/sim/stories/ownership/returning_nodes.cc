@@ -83,6 +83,21 @@ TEST_P(Returning, SoIsOneThatStartsJustBeforeItsEarlierRunLapses) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
+TEST_P(Returning, AnUnknownRunIsNotAwaitedAgainWithEachStreamOfItsSuccessor) {
+  Program& holder = BeginWithOneCopyOnDisk();
+  sim->Kill(holder, /*lose_power=*/true);
+  RestartMetas();
+  sim->RunFor(20s);
+  sim->Start(holder);
+  sim->RunFor(20s);
+  for (Program& meta : sim->metas()) Slow(meta.id(), holder.id(), 500ms);
+  for (int round = 0; round < 3; ++round) {
+    sim->network().ResetConnections(holder.id(), 100);
+    for (int i = 0; i < 40; ++i, sim->RunFor(100ms))
+      EXPECT_CODE(sim->Await(sim->Stat(1, "never put", 100ms)), kMiss);
+  }
+}
+
 // If the tombstone never landed, the version before could come back after this one had been read.
 TEST_P(Returning, APreparedReplicaIsNotCommittedAheadOfItsTombstone) {
   Begin({.shards = 1});
