@@ -97,8 +97,8 @@ std::optional<Version> AbsentHolders::VersionAway(std::string_view key) const {
 
 // Receipts outlast a return by some seconds, and some are for what was only damaged or evicted.
 bool AbsentHolders::IsAway(Receipts::Run run) const {
-  const NodeInfo* node = OnRoster(catalog_, run);
-  if (node != nullptr && !node->up() && node->farewell == NodeInfo::kNone) return true;
+  const NodeInfo* node = services_.roster.FindRun(run.hash());
+  if (node == nullptr ? run.incarnation != 0 : !node->up() && node->farewell == NodeInfo::kNone) return true;
   return std::ranges::any_of(receipts_.HolderOf(run).drives, [&](uint64_t drive) {
     return std::ranges::none_of(services_.roster.up(), [&](const NodeInfo& each) {
       return each.heartbeat.silent_drives() == 0 && std::ranges::count(each.heartbeat.drives(), drive) > 0;

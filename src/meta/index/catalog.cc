@@ -171,7 +171,7 @@ void Catalog::DropUnlisted(Entry& entry) {
 void Catalog::IssueReceipt(const Entry& entry, const Copy& copy) {
   const NodeInfo& node = services_.roster[copy.node];
   const bool inherited = entry.inherited || entry.term != tenure_.term();
-  const bool alive = entry.phase == Entry::kLive && (entry.described || inherited) && !HasExpired(entry);
+  const bool alive = entry.phase >= Entry::kLive && (entry.described || inherited) && !HasExpired(entry);
   const bool only_on_a_drive = attached(node.id) || node.farewell == NodeInfo::kLeftDisks;
   const bool may_return =
       only_on_a_drive ? tenure_.log().draft().head.has_checkpoint() : tenure_.places().IsWelcome(node.id);

@@ -117,6 +117,8 @@ void Retirements::Advance(Retirement& retirement) {
   auto finish = lifetime_.Guard([this, key = entry.key] { Finish(key); });
   const bool of_clear = retirement.key != entry.key;  // Which has one tombstone at its end.
   if (of_clear && !unheard.passed_by) return finish();
+  // They keep the tombstone, which tells a holder that has lapsed that its replica is dead and not unproved.
+  for (const Copy& copy : entry.copies) catalog_.IssueReceipt(entry, copy);
   catalog_.tenure().tombstones().Add(retirement.key, retirement.before, /*of_put=*/false, std::move(finish));
 }
 

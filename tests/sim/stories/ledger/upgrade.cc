@@ -29,7 +29,8 @@ class Upgrade : public Story {
     sim.RunUntil([&] { return node.paused(); });
   }
 
-  // Every node is a member of every shard, but `odd` in the key's. That shard may have no tombstones.
+  // Every node is a member of every shard, but `odd` in the key's. That shard may have no tombstones,
+  // and then has no receipts, which would have kept them.
   void UpgradeWith(const Program& odd, const std::string& key, Roster place) {
     for (Program& meta : sim->metas()) sim->Kill(meta);
     for (Program& node : sim->nodes()) StopToUpgrade(*sim, node);
@@ -54,7 +55,7 @@ class Upgrade : public Story {
         head.add_absences()->set_nodes(3);
         head.mutable_absences(0)->set_forgotten(here == kForgotten);
       }
-      if (here >= kForgotten) head.clear_tombstones();
+      if (here >= kForgotten) head.clear_tombstones(), head.clear_receipt_cells();
       write(cell, head);
     }
     wire::PoolMap map = sim->Map();

@@ -165,6 +165,20 @@ TEST_P(Clones, SoDoesOneThatIsLater) {
   EXPECT_CODE(Read("kept", 0, 5s), kOk);
 }
 
+// The first remove begins before the original has any receipts.
+TEST_P(Clones, EvenIfAKeyWasRemovedJustAsItWentAndRemovesStillSayTrue) {
+  BeginWithTheOriginal();
+  sim->Pause(original());
+  const Call& early = sim->Remove(0, "k", 30s);
+  StartTheClone();
+  EXPECT_TRUE(sim->Await(early).yes);
+  sim->RunFor(13min);
+  ChangeManyOtherKeys(*sim);
+  if (GetParam() % 2 == 0) EXPECT_TRUE(Remove("kept").yes);
+  BringTheOriginalBack();
+  EXPECT_EQ(original().node->stats().replicas, GetParam() % 2);
+}
+
 // A known issue.
 TEST_P(Clones, ButOneWithoutReceiptsStillStaysOutWholeUntilItIsToldToDrop) {
   ReplaceTheOriginalForLong();
