@@ -13,5 +13,6 @@ This one also makes the stale one of two copies of a run drop the object when it
 
 - A remove waits for one write to the ledger, and for three nodes to witness it, as in a pool with disks. Removes that come together share a write.
 - Removes fill the log in time: 30% of the ledger's quota, and 16 million tombstones in the meta servers' memory, which each takeover reads in the background.
-- A remove is refused as *busy* while etcd is over 90% full.
+- A remove is refused as *busy* while etcd is over 90% full, or its shard has had a whole log's worth within 11 s: 6,400 a second with 256 shards, and 400 with 4,096.
+  A tester, a model, reached that by removing one absent key again and again. Such removes now share a tombstone in the head: `RemovesOfOneKeyTakeNoMoreRoomThanOne`.
 - A put in that same moment still logs nothing. If its version is evicted before the kept node lists, the older one is served, which the operator's order allows.

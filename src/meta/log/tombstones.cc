@@ -134,13 +134,13 @@ bool Tombstones::FullFor(std::string_view prefix) const {
 
 void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted) {
   LogState& log = log_.Amend();
-  // A clear adds its tombstone for each object that an absent node holds, and the head needs it only once.
+  // A clear adds its tombstone for each object that an absent node holds, and a key may be removed again and
+  // again. The head needs each only once. A put's is never merged, since its very stamp commits it.
   const KeyHash hash = HashOfName(key);
   auto& latest = *log.head.mutable_tombstones();
-  const auto same =
-      IsQualifiedKey(key) ? latest.end() : std::ranges::find(latest, hash, [](const auto& each) {
-        return KeyHash(each.key_high(), each.key_low());
-      });
+  const auto same = std::ranges::find_if(latest, [&](const wire::Tombstone& each) {
+    return !of_put && !each.of_put() && KeyHash(each.key_high(), each.key_low()) == hash;
+  });
   wire::Tombstone& tombstone = same != latest.end() ? *same : *latest.Add();
   stamp = std::max(stamp, wire::StampOf(tombstone.stamp()));
   tombstone.set_key_high(hash.first);

@@ -194,6 +194,14 @@ TEST_P(SharedLog, TheLossOfOneCellOfReceiptsUndoesNoClear) {
   EXPECT_EQ(sleeper->node->stats().replicas, 0);
 }
 
+TEST_P(SharedLog, RemovesOfOneKeyTakeNoMoreRoomThanOne) {
+  Begin({.metas = 1, .shards = 1});
+  sim->ledger().space.quota = 1000;
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(Remove("k").ok());
+  EXPECT_EQ(Head("k").tombstones_size(), 1);
+  sim->ledger().space = {};
+}
+
 TEST_P(SharedLog, ForgettingANodeEndsItsReceipts) {
   ForgetAllButTheReceipts();
   RestartMetas();
