@@ -13,8 +13,8 @@ On SQLite its start was enough: it "mended" the file by copies that were no long
 | The stored version is | A server |
 | --- | --- |
 | Later | Halts, and writes nothing. `init` and `recover` refuse |
-| Earlier, and its members renew | Writes nothing, and says so in its log and `/readyz`. `init --replace` and `recover` refuse |
-| Earlier, with no member, or none that has renewed for 11 s | Goes on as usual. Its first map also takes away the old members' right to renew |
+| Earlier, and its members renew, or most nodes that dial are of another release | Writes nothing, and says so in its log and `/readyz`. `init --replace` and `recover` refuse |
+| Earlier, with no member or none that has renewed for 11 s, and at least half of the nodes that dial are new | Goes on as usual. Its first map also takes away the old members' right to renew |
 
 The releases so far know no such rule. They find no shards in the new cell, take it for damaged, and write nothing, since the stamp is there.
 Those before `9042ab2a` also rewrite a SQLite file before they read the map. So this release's first write drops their copies, and makes an index with the name of their table, at which they give up.
@@ -41,6 +41,11 @@ The real old programs were also run under a load of puts, removes and reads, on 
 | The same | etcd | Killed | 15.5 s |
 
 Each of the six runs made about 16,000 calls. None was wrong, and none failed beside the old servers or after the old one's return.
+
+**The first version went by the ledger alone, and a tester, a model, broke it twice.** A waiting server took the ledger under running old ones: after their `recover`, whose map has no members, and while the SQLite file was locked for 15 s.
+And when the last server of `af5ea743` was paused for 15 s, it woke and polled seven old nodes, which served 21 objects that the new servers had removed. Silence in the ledger shows only that they do not write. The nodes now count too: see the unit tests `EarlierServers`. Those scripts show no harm.
+
+**What remains.** From `af5ea743` or earlier, the first view names no old server. So one that is left running, against the manual, beyond a partition with over three quarters of its nodes, is not awaited. That was reasoned, and not run.
 
 **Costs.** There is no rolling upgrade from `9042ab2a`, and no way back. An upgrade takes 11 s longer if an old meta server was killed and not stopped.
 An old program's `recover` or `init --replace`, run by an operator, can still write over the map: nothing in etcd can refuse that.

@@ -41,6 +41,7 @@ void NodeStreams::CloseOtherGenerations() {
 bool NodeStreams::NoteSender(Stream& stream, const wire::NodeHeartbeat& heartbeat, bool is_first) {
   stream.clock_ns = heartbeat.clock_ns();
   if (is_first) stream.channel->LimitSilence(kSilenceLimit);
+  parts_.membership.NoteRelease(heartbeat);
   if (heartbeat.control_version() != wire::kControlVersion) {
     if (is_first) spdlog::error("the node {} is of another release, and is kept out", heartbeat.address());
     return false;

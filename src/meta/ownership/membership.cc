@@ -216,6 +216,12 @@ void Membership::PollNow() {
                }));
 }
 
+void Membership::NoteRelease(const wire::NodeHeartbeat& heartbeat) {
+  if (map_.shards().empty() && heartbeat.pool_id() == pool_id_)
+    earlier_servers_.NoteNode(heartbeat.address(), heartbeat.control_version() == wire::kControlVersion,
+                              loop_.Now());
+}
+
 // Once a server has gone by the ledger, it makes way for no earlier release.
 bool Membership::AwaitsEarlierServers(const StoredMap& stored, const ledger::Page& page) {
   if (!map_.shards().empty() || !stored.map || !stored.OfEarlierRelease() ||
@@ -225,9 +231,10 @@ bool Membership::AwaitsEarlierServers(const StoredMap& stored, const ledger::Pag
   }
   std::vector<std::string_view> addresses;
   for (const wire::Member& member : stored.map->members()) addresses.push_back(member.address());
-  const std::string why =
-      fmt::format("it waits until the meta servers of an earlier release have all stopped: {}",
-                  fmt::join(addresses, ", "));
+  const std::string why = fmt::format(
+      "it waits until most nodes are of this release, and the meta servers of an earlier one have all "
+      "stopped: [{}]",
+      fmt::join(addresses, ", "));
   if (std::exchange(awaited_release_, why) != why) spdlog::warn("this server stays out of the pool: {}", why);
   if (on_left_) std::exchange(on_left_, nullptr)();
   return true;

@@ -71,6 +71,8 @@ class Membership {
   std::string WhyHalted() const;  // And what to do about it. Empty if it is not.
   // Why it leaves the ledger alone, if that is for the sake of an earlier release's servers.
   const std::string& awaited_release() const { return awaited_release_; }
+  void NoteRelease(
+      const wire::NodeHeartbeat& heartbeat);  // Of any node that dials, even one that is refused.
   const Halt& halt() const { return halt_; }
   const std::string& knock() const { return knock_; }  // As in the ledger.
   uint32_t next_generation() const {
