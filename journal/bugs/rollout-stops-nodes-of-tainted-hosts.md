@@ -21,3 +21,15 @@ A test waited for `desiredNumberScheduled` to show a new taint, and it never did
 
 **Costs.** The rollout's pod lists all the cluster's hosts every few seconds, which was not measured in a large cluster. Pods on tainted hosts stay outdated, as do meta servers and etcd members on cordoned ones.
 The rule repeats Kubernetes's matching of tolerations. It takes an operator that it does not know for `Equal`.
+
+## What a second tester found
+
+A model tried to break the fix, beside the real controllers.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A drained node was still restarted, if it was slow to answer once, or had been drained for under 6 s. Its host's reboot lost 150 of 600 objects | Only unready pods were asked, and no answer counted as "not drained" | Each node is asked just before its deletion, and a timeout waits. A drain that begins between that answer and the stop is still ended |
+| The upgrade that brings this fix lost 130 of 600 objects on tainted hosts | The changelog deletes every pod, and the earlier release's rollout pod ran on, and deleted the custodians | The changelog has that Deployment deleted first, and the taints taken off. A copy of the script that deletes it lost none |
+| A rollback waited for ever if a host had joined with an image that crashes | The node waited for its custodian, and that for the nodes | A custodian that is not ready does not wait |
+
+`Recreate` was dropped for the second, since it waits for ever for a pod on a dead host. With `maxUnavailable: 1`, Helm 3's `--wait` should return at once. Neither was run.

@@ -43,6 +43,7 @@ class Cluster:
         self.api = ApiServer(host)
         self.dead: set[str] = set()  # Hosts whose kubelets do nothing.
         self.drained: set[str] = set()  # Hosts whose nodes say so.
+        self.probes_lag = False  # So that a drained node is still ready.
         self.failing: set[str] = set()  # Roles whose probes fail.
         self.stopped: list[str] = []  # The roles of the running pods that were deleted, in order.
         self.log = host.folder / "rollout.log"
@@ -113,7 +114,7 @@ class Cluster:
                     self.stopped += [role_of(pod)] if is_taken(pod) else []
                     self.api.call(f"{path}?gracePeriodSeconds=0", method="DELETE")
                 else:
-                    drained = role_of(pod) == "node" and host_of(pod) in self.drained
+                    drained = role_of(pod) == "node" and host_of(pod) in self.drained and not self.probes_lag
                     failing = tag_of(pod) == "mistyped" or role_of(pod) in self.failing
                     self.set_status(pod, not drained and not failing)
             except urllib.error.HTTPError as error:
@@ -270,8 +271,10 @@ def test_a_rollout_goes_past_a_dead_host_whose_taints_the_nodes_tolerate(cluster
 def test_a_rollout_neither_ends_a_drain_nor_waits_for_it(cluster: Cluster) -> None:
     assert DRAINED in (ROOT / "src/monitor/node_site.cc").read_text()
     cluster.drained.add(HOSTS[3])
-    cluster.run_until(lambda: cluster.running("node", "old") == 4)
+    cluster.probes_lag = True
     cluster.api.install("--set=image.tag=new")
+    cluster.run_until(lambda: cluster.said("node").startswith("wait for http://"))
+    cluster.probes_lag = False
     cluster.run_until(lambda: cluster.running("custodian", "new") == 5 and cluster.done.exists())
     assert cluster.tags("node") == ["new", "new", "new", "old", "new"]
 
@@ -287,6 +290,7 @@ def test_a_rollout_takes_no_node_that_could_not_keep_its_objects(cluster: Cluste
 
     cluster.failing = {"custodian"}
     cluster.run_until(lambda: cluster.running("custodian", "old") + cluster.running("custodian", "new") == 0)
+    cluster.run_until(lambda: "custodian" in cluster.stopped)  # One that fails does not wait for the nodes.
     cluster.drained.add(HOSTS[2])
     cluster.run_until(lambda: cluster.said("node") == f"wait for the custodian on {HOSTS[2]}")
     cluster.failing = set()

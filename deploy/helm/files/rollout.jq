@@ -2,7 +2,7 @@
 #
 # Input: the cluster's hosts, the role's workloads and revisions, and its pods, as the API lists them. The nodes' pods come with the custodians'.
 # $role is the role's name, $nodes the last output for the nodes, and $drained the names of the pods whose nodes are drained.
-# Output: lines of "replace NAME UID URL...", where each URL must answer first, or one of "wait REASON" or "done [REMARK]".
+# Output: lines of "replace NAME UID URL...", where each URL must answer first, or with a ? before it must not say that it is drained. Or one of "wait REASON" or "done [REMARK]".
 # If $drained is null, it is lines of "NAME URL" instead, for the pods that must be asked whether they are drained.
 
 def ready: any(.status.conditions[]?; .type == "Ready" and .status == "True");
@@ -71,8 +71,8 @@ def daemon_tolerations: {key: "node.kubernetes.io/\(
 | if $drained == null then $live[] | select(.status.podIP and (ready | not)) | "\(.metadata.name) \(health)"
   elif $workload.status.observedGeneration != $workload.metadata.generation then "wait for Kubernetes to see the change"
   elif $never_started != [] then $never_started[] | replace(empty)
-  # A custodian holds memory only while its node restarts.
-  elif $role == "custodian" and ($nodes | startswith("done") | not) then "wait for the nodes"
+  # A custodian holds memory only while its node restarts. One that does not run has none, and its node waits for it.
+  elif $role == "custodian" and ($nodes | startswith("done") | not) and all($due[]; ready) then "wait for the nodes"
   elif $under_way != [] then "wait for \($under_way | names)"
   elif $awaited_hosts != "" then "wait for a pod on \($awaited_hosts)"
   elif $stranded_hosts != "" then "wait for a pod on \($stranded_hosts): take the taint off, or tolerate it, or take the host's label off"
@@ -84,6 +84,8 @@ def daemon_tolerations: {key: "node.kubernetes.io/\(
   elif ($live | length) * 2 <= ($pods | length) then "wait since half of the hosts are down"
   # It may have been taken just before the nodes' change was seen.
   elif $role == "node" and ($may_restart[$next | host] | not) then "wait for the custodian on \($next | host)"
+  # Kubernetes takes seconds to notice a drain, and the node may have been too slow to answer just now.
+  elif $role == "node" then $next | replace(select(.status.podIP and (.drained | not)) | "?" + health)
   elif $role != "etcd" then $next | replace(empty)
   # A member's new pod needs a majority of the others. Kubernetes takes most of a minute to notice a dead host, so they are asked too.
   elif all($others[]; ready) then $next | replace($others[] | health)

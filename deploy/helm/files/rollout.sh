@@ -26,10 +26,18 @@ decide() {
   jq --raw-output --slurp --arg role "$role" --arg nodes "${said[node]-}" --argjson drained "$1" "$RULE" <<<"$hosts$facts"
 }
 
+ask() { curl --silent --max-time 5 --noproxy '*' "$@"; }
+
+# Where no connection can be made, which is curl's 7, no node runs.
+is_undrained() {
+  local answer
+  answer=$(ask "$1") || [ $? = 7 ] && [[ $answer != *"being drained"* ]]
+}
+
 list_drained() {
   local name url
   if [ "$role" = node ]; then decide null; fi | while read -r name url; do
-    if [[ $(curl --silent --max-time 2 --noproxy '*' "$url") = *"being drained"* ]]; then echo "\"$name\""; fi
+    if [[ $(ask --max-time 2 "$url") = *"being drained"* ]]; then echo "\"$name\""; fi
   done | jq --slurp .
 }
 
@@ -48,7 +56,7 @@ say() {
 replace() {
   local url
   for url in "${@:3}"; do
-    curl --silent --fail --max-time 5 --noproxy '*' --output /dev/null "$url" || { say "wait for $url"; return; }
+    if [[ $url = \?* ]]; then is_undrained "${url#?}"; else ask --fail --output /dev/null "$url"; fi || { say "wait for ${url#\?}"; return; }
   done
   api "api/v1/namespaces/$NAMESPACE/pods/$1" --request DELETE --output /dev/null --header "Content-Type: application/json" \
     --data "{\"preconditions\": {\"uid\": \"$2\"}}"

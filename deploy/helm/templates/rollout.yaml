@@ -44,7 +44,8 @@ metadata:
   labels: {{ $labels }}
 spec:
   # Each revision has a new pod, which is ready once all others are current. `helm upgrade --wait` waits for that.
-  # The old one runs until then, and they choose the same pods.
+  # The old one runs until then, and they choose the same pods. So a release that changes the rule must have the
+  # changelog delete this Deployment first.
   replicas: 1
   progressDeadlineSeconds: 86400
   selector: {matchLabels: {{ $labels }}}
