@@ -30,56 +30,81 @@ bool NobodyListensAt(LedgerSession& session, const std::string& address) {
   });
 }
 
-// By address.
-std::map<std::string, std::string> ReadRenewals(LedgerSession& session) {
-  const std::optional<ledger::Page> page = session.ReadWatched();
-  const std::optional<wire::PoolMap> map = page ? meta::StoredMap::In(*page).map : std::nullopt;
-  std::map<std::string, std::string> renewals;
-  if (!page || !map) return renewals;
-  for (const wire::PoolMap::Member& member : map->members()) {
-    const auto cell = std::ranges::find(page->cells, meta::keys::Renewal(member.id()), &ledger::Cell::key);
-    if (cell != page->cells.end()) renewals[member.address()] = cell->value.value_or("");
+// Which servers have been seen to renew.
+class RenewalWatch {
+ public:
+  void Take(const ledger::Page& page, const wire::PoolMap& map) {
+    for (const wire::PoolMap::Member& member : map.members()) {
+      const auto cell = std::ranges::find(page.cells, meta::keys::Renewal(member.id()), &ledger::Cell::key);
+      if (cell != page.cells.end() && first_.try_emplace(member.address(), *cell).first->second != *cell)
+        in_touch_.insert(member.address());
+    }
   }
-  return renewals;
+
+  Renewers Sort(Addresses servers) const {
+    for (const std::string& address : in_touch_) servers.erase(address);
+    return {in_touch_, std::move(servers)};
+  }
+
+ private:
+  std::map<std::string, ledger::Cell> first_;  // By address.
+  Addresses in_touch_;
+};
+
+void StrikeStopped(LedgerSession& session, Renewers& renewers) {
+  std::erase_if(renewers.unknown,
+                [&](const std::string& address) { return NobodyListensAt(session, address); });
+}
+
+Addresses ServersIn(const wire::PoolMap& map, const meta::ViewLog* log) {
+  Addresses servers;
+  for (const wire::PoolMap::Member& member : map.members()) servers.insert(member.address());
+  if (log == nullptr) return servers;
+  for (const meta::View& view : log->views()) {
+    for (const wire::StoredView::Server& server : view.servers) {
+      if (!server.shut_out() && std::ranges::count(map.stopped(), server.id()) == 0)
+        servers.insert(server.address());
+    }
+  }
+  return servers;
 }
 
 }  // namespace
 
-Result<Addresses> FindLeaseRenewers(LedgerSession& session, const KeepTrying& keep_trying) {
-  for (meta::ViewReader reader(session.ledger()); keep_trying().ok(); std::this_thread::sleep_for(20ms)) {
+// A firewall can refuse connections too. So while any server runs, the pool's own rule says which are gone.
+Result<Renewers> FindRenewers(LedgerSession& session, const KeepTrying& keep_trying) {
+  Result<Renewers> found = Status(Code::kUnavailable, "the ledger does not answer: check that it is running");
+  meta::ViewReader reader(session.ledger());
+  RenewalWatch watch;
+  for (int looks = 0; keep_trying().ok(); std::this_thread::sleep_for(kRenewalInterval)) {
     const std::optional<ledger::Page> page = session.ReadWatched();
     if (!page) continue;
     const meta::StoredMap stored = meta::StoredMap::In(*page);
     if (!stored.map || stored.OfEarlierRelease() || stored.IsACopy() || !stored.map->halted().empty())
-      return Addresses();
+      return Renewers();
     const auto views = session.Await<std::optional<meta::ViewReader::Found>>([&](const auto& done) {
-      reader.Read(stored, [&session, done](const auto& found) {
-        session.loop().Post([done, found] { done(found); });
-      });
+      reader.Read(stored,
+                  [&session, done](const auto& read) { session.loop().Post([done, read] { done(read); }); });
     });
     if (!views) continue;
-    Addresses servers;
-    for (const wire::PoolMap::Member& member : stored.map->members()) servers.insert(member.address());
-    if (!views->log) return servers;
-    for (const meta::View& view : views->log->views()) {
-      for (const wire::StoredView::Server& server : view.servers) {
-        if (!server.shut_out() && std::ranges::count(stored.map->stopped(), server.id()) == 0)
-          servers.insert(server.address());
-      }
-    }
-    return servers;
+    watch.Take(*page, *stored.map);
+    Renewers renewers = watch.Sort(ServersIn(*stored.map, views->log.get()));
+    if (renewers.in_touch.empty() && ++looks > kTakeoverWait / kRenewalInterval)
+      StrikeStopped(session, renewers);
+    if (renewers.unknown.empty()) return renewers;
+    found = std::move(renewers);
   }
-  return Status(Code::kUnavailable, "the ledger does not answer: check that it is running");
+  return found;
 }
 
-Addresses AwaitInTouchOrStopped(LedgerSession& session, Addresses servers, const KeepTrying& keep_trying) {
-  std::map<std::string, std::string> first;
-  for (;; std::this_thread::sleep_for(kRenewalInterval)) {
-    for (const auto& [address, renewal] : ReadRenewals(session)) {
-      if (first.try_emplace(address, renewal).first->second != renewal) servers.erase(address);
-    }
-    std::erase_if(servers, [&](const std::string& address) { return NobodyListensAt(session, address); });
-    if (servers.empty() || !keep_trying().ok()) return servers;
+Renewers FindRenewersAgain(LedgerSession& session, Addresses servers, const KeepTrying& keep_trying) {
+  for (RenewalWatch watch;; std::this_thread::sleep_for(kRenewalInterval)) {
+    if (const std::optional<ledger::Page> page = session.ReadWatched())
+      watch.Take(*page, meta::StoredMap::In(*page).map.value_or(wire::PoolMap()));
+    Renewers renewers = watch.Sort(std::move(servers));
+    StrikeStopped(session, renewers);
+    if (renewers.unknown.empty() || !keep_trying().ok()) return renewers;
+    servers = std::move(renewers.unknown);
   }
 }
 

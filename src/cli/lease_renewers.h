@@ -11,11 +11,15 @@ namespace rangewell::cli {
 
 using Addresses = std::set<std::string>;
 
-// None if the ledger has no pool that could be replaced.
-Result<Addresses> FindLeaseRenewers(LedgerSession& session, const KeepTrying& keep_trying);
+struct Renewers {
+  Addresses in_touch;  // With the ledger's present generation.
+  Addresses unknown;   // They are not known to have stopped either.
+};
 
-// Waits until each has renewed in the ledger's present generation, or nothing listens at its address. Gives
-// those of which neither is known in the end.
-Addresses AwaitInTouchOrStopped(LedgerSession& session, Addresses servers, const KeepTrying& keep_trying);
+// Both wait until none is unknown, or they may keep trying no longer.
+
+// It finds none if the ledger has no pool that could be replaced.
+Result<Renewers> FindRenewers(LedgerSession& session, const KeepTrying& keep_trying);
+Renewers FindRenewersAgain(LedgerSession& session, Addresses servers, const KeepTrying& keep_trying);
 
 }  // namespace rangewell::cli

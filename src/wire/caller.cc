@@ -65,6 +65,7 @@ void Caller::Answered(Message& answer) {
 
 void Caller::TimedOut(uint64_t id) {
   timed_out_ = true;
+  nobody_listens_ = false;
   if (loop_.Now() - std::max(silent_since_, channel_->last_heard()) >= kRedialAfter &&
       silent_since_ != kNever) {
     return HangUp("it does not answer");
@@ -80,6 +81,7 @@ void Caller::HangUp(const std::string& why) {
   // A call on the retired channel may have been carried out.
   const bool any_retired = !waiting_.empty() && waiting_.begin()->first <= last_retired_id_;
   denied_ = channel_ && channel_->stream().denied() && !any_retired;
+  nobody_listens_ = channel_ && channel_->nobody_listens();
   channel_.reset();
   retired_.reset();
   auto alive = lifetime_.Watch();

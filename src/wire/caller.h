@@ -37,6 +37,8 @@ class Caller {
   Time silent_since() const { return silent_since_; }
   // Whether one of those calls has run out of time. They may all have been refused at once.
   bool timed_out() const { return timed_out_; }
+  // Whether they last failed since its host said that nothing listens there.
+  bool nobody_listens() const { return nobody_listens_; }
   const std::string& address() const { return address_; }
   const std::string& last_error() const { return last_error_; }
   // Whether the last calls to fail did so over credentials. Then they were not carried out.
@@ -69,6 +71,7 @@ class Caller {
   std::string last_error_;
   bool denied_ = false;
   bool timed_out_ = false;
+  bool nobody_listens_ = false;
   Lifetime lifetime_;
 };
 

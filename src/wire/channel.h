@@ -52,6 +52,7 @@ class Channel {
   Time last_heard() const { return last_heard_; }
   size_t queued_bytes() const { return writer_.queued(); }
   const io::Stream& stream() const { return *stream_; }
+  bool nobody_listens() const { return stream_->socket().nobody_listens(); }
 
  private:
   bool from_client() const { return peer_ != nullptr && peer_->buffers != nullptr; }

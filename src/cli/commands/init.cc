@@ -24,13 +24,13 @@ Status CannotNote(const std::string& secret_file, const std::string& id) {
                                       secret_file, id)};
 }
 
-Status AwaitRenewers(LedgerSession& session, const Addresses& servers, double timeout, const char* outcome) {
-  const Addresses unknown = AwaitInTouchOrStopped(session, servers, ForAtMost(timeout));
+Status CheckNone(const Addresses& unknown, const char* outcome) {
   if (unknown.empty()) return {};
   return {
       Code::kUnavailable,
       fmt::format("{}. The meta servers {} do not reach the ledger, and if they run, they may keep the old "
-                  "objects readable. Mend that or stop them. If a host is gone, start another meta server",
+                  "objects readable. Mend that or stop them. If they are gone, see that another meta server "
+                  "runs, and what `rangewell status` says",
                   outcome, fmt::join(unknown, ", "))};
 }
 
@@ -49,12 +49,10 @@ Status Init(const InitOptions& options) {
 
   const auto session = LedgerSession::Open(options.ledger, options.tls);
   if (!session.ok()) return session.status();
-  const Result<Addresses> renewers =
-      options.replace ? FindLeaseRenewers(**session, ForAtMost(options.timeout)) : Addresses();
+  const Result<Renewers> renewers =
+      options.replace ? FindRenewers(**session, ForAtMost(options.timeout)) : Renewers();
   if (!renewers.ok()) return renewers.status();
-  if (Status status = AwaitRenewers(**session, *renewers, options.timeout, "nothing was changed");
-      !status.ok())
-    return status;
+  if (Status status = CheckNone(renewers->unknown, "nothing was changed"); !status.ok()) return status;
   const Result<uint64_t> founded = (*session)->Found({.pool_id = *named,
                                                       .shards = options.shards,
                                                       .replace = options.replace,
@@ -64,9 +62,8 @@ Status Init(const InitOptions& options) {
   const std::string id = FormatPoolId(*founded);
 
   if (options.replace) {
-    if (Status status = AwaitRenewers(**session, *renewers, options.timeout, "only the ledger was emptied");
-        !status.ok())
-      return status;
+    const Renewers after = FindRenewersAgain(**session, renewers->in_touch, ForAtMost(options.timeout));
+    if (Status status = CheckNone(after.unknown, "only the ledger was emptied"); !status.ok()) return status;
     Remark("Waiting {:.0f} s, until no lease on the old objects is left\n", Seconds(kOldLeasesEnd));
     std::this_thread::sleep_for(kOldLeasesEnd);
   } else if (notes_id) {

@@ -74,7 +74,7 @@ void Surveyor::TakeServer(wire::Caller& server, const wire::Message* answer) {
   if (answer == nullptr && server.denied())
     return End(Status(Code::kDenied, address + ": " + server.last_error()));
   if (answer == nullptr)
-    return void((server.timed_out() ? survey_.silent : survey_.refusing).insert(address));
+    return void((server.nobody_listens() ? survey_.refusing : survey_.silent).insert(address));
   if (answer->has_response()) {
     return End(Status(answer->response().answer() == wire::DENIED ? Code::kDenied : Code::kUnavailable,
                       address + ": " + answer->response().reason()));

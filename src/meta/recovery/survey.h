@@ -27,7 +27,7 @@ struct Survey {
   uint64_t pool_id = 0;
   ledger::Page page;
   std::vector<wire::ServerRoll> servers;
-  // The servers that may be renewing leases, and did not answer. Connections to the first failed at once.
+  // The servers that may be renewing leases, and did not answer. Nothing listens at the first's addresses.
   std::set<std::string> refusing;
   std::set<std::string> silent;
   std::vector<RolledNode> nodes;

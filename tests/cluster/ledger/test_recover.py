@@ -28,8 +28,18 @@ from cluster.ledger.mishaps import (
     wipe,
 )
 from cluster.ledger_cells import sqlite_file
+from cluster.proxy import Proxy
 from cluster.workload import Objects, assert_readable, assert_readable_again, await_miss, fill, reading
-from local_pool import DEFAULTS, NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, LocalPool, eventually, run_program
+from local_pool import (
+    DEFAULTS,
+    NATIVE_ENVIRONMENT,
+    PATIENCE,
+    PROGRAM,
+    LocalPool,
+    eventually,
+    free_address,
+    run_program,
+)
 
 
 def test_recover_changes_nothing_in_a_sound_pool(start_pool: StartPool) -> None:
@@ -349,3 +359,16 @@ def test_up_leaves_any_other_running_and_says_what_to_run(start_pool: StartPool)
     command = shlex.split(result.stderr.decode().splitlines()[-1])
     assert run_program(*command[1:], "--keep-unproved", "--yes").returncode == DONE
     assert_readable_again(cluster, objects)
+
+
+def test_only_a_refused_connection_passes_for_a_dead_meta_server(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_OF_EACH)
+    fill(cluster, count=1)
+    wipe(cluster)
+    cluster.await_halt()
+    with Proxy(free_address()) as unreachable:  # It hangs up, as its far side may be beyond a partition.
+        servers = f"--pool={cluster.address},{unreachable.address}"
+        results = []
+        eventually(lambda: results.append(cluster.recover(servers)) or b"--dead" in results[-1].stderr)
+        assert {result.returncode for result in results} == {FAILURE}
+        assert cluster.recover(servers, f"--dead={unreachable.address}").returncode == DONE
