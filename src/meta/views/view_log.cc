@@ -217,6 +217,7 @@ void ViewLog::Finish() {
   const auto earlier = static_cast<ptrdiff_t>(std::min(history_.size() - 1, wire::kTermsInAMark));
   mark_.mutable_history()->Assign(history_.end() - 1 - earlier, history_.end() - 1);
   mark_.set_floor(floor_);
+  mark_.set_forgotten_up_to(forgotten_up_to_);
   last_absence_ = 0;
   for (const auto& [hash, run] : roster_) {
     last_absence_ = std::max(last_absence_, run.absent_since);

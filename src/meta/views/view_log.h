@@ -82,7 +82,7 @@ class ViewLog {
   const wire::Position& position() const { return history_.back(); }
   uint64_t number() const { return position().index(); }
   // Whether it is this entry or an earlier one, or is not set. Only where terms have been forgotten does this
-  // go by numbers. An earlier generation's entries pass.
+  // go by numbers, and a node with such a mark stays out. An earlier generation's entries pass.
   bool Has(const wire::Position& entry) const;
   // No change has passed by a run that became absent after this entry.
   uint64_t floor() const { return floor_; }

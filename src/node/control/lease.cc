@@ -46,6 +46,13 @@ void Lease::TakeMark(const wire::PoolMark& mark) {
   if (mark.position().index() > mark_.position().index()) mark_ = mark;
 }
 
+bool Lease::DropMarkIfForgottenBy(const wire::PoolMark& latest) {
+  const bool forgotten =
+      mark_.position().index() != 0 && mark_.position().index() <= latest.forgotten_up_to();
+  if (forgotten) mark_.Clear();
+  return forgotten;
+}
+
 bool Lease::Accepts(const wire::Grant& grant, Time asked, Time now) const {
   return grant.stay() > given_up_ && grant.stay() >= stay_ && now < asked + kLease;
 }

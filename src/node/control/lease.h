@@ -21,6 +21,8 @@ class Lease {
   void AddTo(wire::NodeRoll& roll, Time now) const;
 
   void TakeMark(const wire::PoolMark& mark);
+  // Gives up its mark, and says so, if the log of `latest` can no longer tell whether that is of its history.
+  bool DropMarkIfForgottenBy(const wire::PoolMark& latest);
   // A lease counts from when it was `asked` for.
   bool Accepts(const wire::Grant& grant, Time asked, Time now) const;
   // Whether changes have left no tombstones for this node, at some time since its last lease.

@@ -296,7 +296,10 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   if (message.has_uses()) reports_.TakeUses(link, message.uses());
   if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim(), message.id());
   if (message.has_drain()) HandleDrain(message.drain());
-  if (message.order().unproved() && shards_.HasLapsed(link.number, message.order().key())) StayOut();
+  if (message.order().unproved() && shards_.HasLapsed(link.number, message.order().key()))
+    StayOut(
+        "the pool took this node for dead, as when another has had its address, and has no record of some of "
+        "its replicas");
   if (message.has_order()) orders_.Handle(link, message.id(), message.order());
 }
 
@@ -309,6 +312,9 @@ void OwnerLinks::HandleHeartbeat(Link& link, wire::MetaHeartbeat& heartbeat) {
   links_.TakeList(link, link.heartbeat.metas());
   NoteReach(link, link.heartbeat.unreachable());
   if (link.heartbeat.has_generation()) FollowGeneration(link);
+  if (IsInGenerationOf(link) && shards_.lease().DropMarkIfForgottenBy(link.heartbeat.mark()) &&
+      store_.stats().replicas > 0)
+    StayOut("this node was away for so long that the pool cannot tell whether they share one history");
   if (IsInGenerationOf(link)) return HandleShards(link);
   Detach(shards_.StreamClosed(link.number));
   if (is_news && link.heartbeat.has_generation()) SendHeartbeat(link);  // With the name of its memory.
@@ -384,10 +390,8 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   SendHeartbeats();  // With its labels' mark, which no server has seen.
 }
 
-void OwnerLinks::StayOut() {
-  spdlog::error(
-      "the pool took this node for dead, as when another has had its address, and has no record of some of "
-      "its replicas. It stays out until `rangewell recover` is told to keep or drop its replicas");
+void OwnerLinks::StayOut(const char* why) {
+  spdlog::error("{}. It stays out until `rangewell recover` is told to keep or drop its replicas", why);
   doubted_ = true;
   for (const Link& link : links_.all()) Detach(shards_.StreamClosed(link.number));
   SendHeartbeats();

@@ -70,7 +70,7 @@ class OwnerLinks {
   bool IsInGenerationOf(const Link& link) const;
   void FollowGeneration(Link& link);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
-  void StayOut();
+  void StayOut(const char* why);
   wire::Stock MemoryStock(const kept::Control& saved) const;
   wire::Message Roll() const;
   void NoteReach(Link& link, bool unreachable);

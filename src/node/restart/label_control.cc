@@ -10,6 +10,7 @@ std::string EncodeLabelControl(kept::Control control) {
     control.mutable_mark()->clear_history();
     control.mutable_mark()->clear_has_this_node();
     control.mutable_mark()->clear_ledger();
+    control.mutable_mark()->clear_forgotten_up_to();
   }
   control.clear_stay();
   control.clear_leased_under();
