@@ -387,8 +387,8 @@ BUGS = [
     Bug(
         "recover: a roll is full though a member is missing",
         "src/meta/recovery/proof.cc",
-        "proof.members_missing == 0",
-        "true",
+        "proof.members_missing == 0 && (leased",
+        "(leased",
     ),
     Bug(
         "recover: one of two histories proves its nodes",
