@@ -37,6 +37,7 @@ def test_all_threads_own_shards_and_fail_and_leave_together(start_pool, ledger):
     cluster.terminate("meta:0")
     argv = cluster.processes["meta:0"]["argv"]
     argv[argv.index("--listen") + 1] = addresses[0]
+    cluster.address = f"{cluster.id}@{cluster.address}"  # The pool will not know its old address.
     argv.append(f"--threads={THREADS}")
 
     def start() -> None:
