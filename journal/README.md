@@ -188,6 +188,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-sglang-lmcache.md](engines-sglang-lmcache.md) | Coarse objects behind SGLang's pages, and LMCache against Redis and Mooncake |
 | [into-the-gpu.md](into-the-gpu.md) | Streaming to and from a GPU, and what is still untried there |
 | [coding-bf16.md](coding-bf16.md) | A lossless code for bf16 state: real models' exponents, the format, and what it gains and costs |
+| [gpu-coded-loads.md](gpu-coded-loads.md) | Three tries for a GPU that got none, and coded loads through its stand-in |
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
 | [hostile-peers.md](hostile-peers.md) | Eight holes, and the classes that they belonged to |
 | [documents.md](documents.md) | Turning the documents into a manual, and what a test can check in them |
