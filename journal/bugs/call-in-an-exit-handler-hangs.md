@@ -12,3 +12,6 @@ A later call of the exiting thread is *unavailable* at once. So is a call in a f
 **What is left.** A host that used OpenSSL first can have it cleaned up before its own handler. If that handler waits for another thread's call, it waits for good. Ending those calls would wake daemon threads to errors, [which was rejected](../fork-and-exit.md).
 
 **The tests.** `test_a_plugins_call_in_an_exit_handler_ends` and `test_calls_that_no_thread_can_run_end_however_often_they_are_retried`, which failed before.
+
+**Weighed again, on paper.** The timer's thread needs no OpenSSL, so it could run on after that cleanup, and end such calls at their timeouts. But it would then run a `done` after the client's destructor had returned, unless that stopped it, and the destructor cannot tell whether the final freeze has already parked it.
+Closing every client as the cleanup begins is the option that was rejected. Neither was built, and `test_an_exit_handler_may_wait_for_another_threads_call` is still expected to fail.

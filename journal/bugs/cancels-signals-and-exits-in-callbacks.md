@@ -10,7 +10,8 @@
 
 Ending the call at the cancellation was weighed. The unwinding thread would have to wait for the library to let go of its buffers all the same, and only changes can be stopped.
 
-**The cost.** A cancellation can wait for a call's whole timeout. A blocking call makes two more atomic operations on its own thread's state.
+**The cost.** A cancellation can wait for a call's whole timeout. A blocking call makes two more atomic operations on its own thread's state. On a busy machine, three turns each through the C interface gave median reads of 4 KiB in 29-35 µs before and 31-33 after, and of 16 MiB in 1.1-1.5 ms before and 0.9-1.1 after.
+After an `exit()` in a callback, the exit handlers' calls on that client are *unavailable*.
 
 **Two bugs in the first fix,** which a new tester, a model, found within twenty minutes:
 

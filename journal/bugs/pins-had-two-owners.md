@@ -27,3 +27,5 @@
 **The tests.** These stories of `Pinning` failed on all four seeds before: `AnEndWaitsForAHolderThatANewOwnerHasYetToHear`, `ASlowHolderChangesNoRefusal`, `AnEndedOneStaysEndedThoughItsOwnerDiesWhileAHolderIsAway`,
 `ItOutlastsACrashOfItsOwnerAndItsOnlyHolder` and `AndOneThatWasEndedAndThenMadeAgainIsNotAsLongAsBefore`.
 Expected to fail: `ButAnEndedOneStillReturnsIfItsShardChangesHandsWhileAHolderIsAway` and `ButItIsStillLostIfEveryServerCrashesWithThatHolder`.
+
+The tester's scripts now show 0 of 4,071 ended pins in force, and 0 of 10 refusals changed by a slow holder.
