@@ -26,6 +26,7 @@ using Clock = std::chrono::steady_clock;
 // A message is one of these letters, and for a deposit the node's address.
 constexpr char kDeposit = 'D';  // With the parcel and the listening socket.
 constexpr char kStartingEmpty = 'E';
+constexpr char kNotStarting = 'N';  // From a claimant that gives up, and will serve nothing.
 constexpr char kParcel = 'P';
 constexpr char kContents = 'C';
 
@@ -159,6 +160,9 @@ bool HandOver(const Deposit& deposit) {
   const std::optional<uid_t> user = io::UserOfPeer(claimant.number());
   // Root gets nothing either, but may well be running a node there.
   if (user != geteuid() && user != 0) return false;
+  if (char word = 0;
+      user == geteuid() && recv(claimant.number(), &word, 1, MSG_DONTWAIT) == 1 && word == kNotStarting)
+    return false;
   if (user == geteuid() && Send(claimant, {kParcel}, {&deposit.parcel, 1})) {
     spdlog::info("the node {} has taken its memory back", deposit.node);
   } else {
@@ -236,7 +240,8 @@ Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen,
   bool complained = false;
   for (pollfd socket{custodian->number(), POLLIN}; poll(&socket, 1, kMillisecondsPerLook) <= 0;) {
     if (Clock::now() < patient_until) continue;
-    if (stop()) return Status(Code::kUnavailable, "its custodian does not answer");
+    if (stop() && Send(*custodian, {kNotStarting}))
+      return Status(Code::kTimeout, "stopped while it waited for its custodian, which keeps its memory");
     if (!std::exchange(complained, true))
       spdlog::warn(
           "waiting for the custodian that has this node's memory: resume it, or kill it to start empty");

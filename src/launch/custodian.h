@@ -4,7 +4,7 @@
 // descriptors in a socket, the *parcel*, and gives that to a process that does nothing but hold it. Reading a
 // parcel empties it, so what it holds can be taken only once. With it goes a listening socket that is named
 // after the node's port. Whichever node next binds that port connects there, and the first connection ends
-// the deposit, even if that node gives up waiting. So no deposit outlives another run of its node.
+// the deposit, unless that node says that it will not start. So no deposit outlives another run of its node.
 //
 // The sockets are in Linux's abstract namespace, and each side deals only with its own user. One whose
 // name another user has taken gets a random one, and is found in the kernel's list. A custodian goes
@@ -43,7 +43,8 @@ Status DepositWithCustodian(const std::string& name, const std::string& listen,
                             std::span<const io::Descriptor> descriptors);
 
 // The node has just bound its port. Empty if nothing was deposited for it. It waits for as long as the
-// deposit's custodian lives, or until `stop` says so.
+// deposit's custodian lives, or until `stop` says so. That gives kTimeout, and the node must then exit
+// without serving, since the deposit stays.
 Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen,
                                                  const std::function<bool()>& stop);
 

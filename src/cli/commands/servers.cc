@@ -120,18 +120,20 @@ std::vector<io::Descriptor> ReserveDescriptors() {
 }
 
 // Even a node without a custodian does this, so that no later one takes what has gone stale meanwhile.
-node::KeptMemory ClaimMemory(const node::Node& node, const std::string& custodian, const StopSignals& stop) {
+Result<node::KeptMemory> ClaimMemory(const node::Node& node, const std::string& custodian,
+                                     const StopSignals& stop) {
   Result<node::KeptMemory> memory =
       launch::ClaimDeposit(node.listen_address(), [&] { return stop.IsPending(); });
+  if (memory.status().code() == Code::kTimeout) return memory;
   if (!memory.ok())
     spdlog::warn("starting empty, since memory that was kept for it cannot be had: {}",
                  memory.status().message());
-  if (memory.ok() && !memory->empty()) return std::move(*memory);
+  if (memory.ok() && !memory->empty()) return memory;
   if (const Status told = custodian.empty() ? Status() : launch::TellCustodianOfEmptyStart(custodian);
       !told.ok())
     spdlog::warn("run `rangewell custodian {}`, or a restart will lose this node's objects: {}", custodian,
                  told.message());
-  return {};
+  return node::KeptMemory();
 }
 
 Status RefuseMemory(const node::Node& node, const node::KeptMemory& memory, const std::string& custodian,
@@ -251,7 +253,13 @@ Status RunNode(const NodeOptions& options) {
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
-  node::KeptMemory memory = ClaimMemory(**node, options.custodian, process->stop);
+  Result<node::KeptMemory> claimed = ClaimMemory(**node, options.custodian, process->stop);
+  if (!claimed.ok()) {
+    (*http).reset();
+    threads.Stop();
+    return claimed.status();
+  }
+  node::KeptMemory& memory = *claimed;
   if (const uint64_t owner = node::PoolOf(memory); owner != 0 && owner != config.pool_id) {
     (*http).reset();
     threads.Stop();

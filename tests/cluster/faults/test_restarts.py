@@ -334,6 +334,8 @@ def test_a_node_serves_nothing_until_its_paused_custodian_gives_the_memory_back(
     eventually(lambda: "waiting for the custodian" in logs(cluster)[NODE])
     with cluster.connect() as pool:
         assert not any(node["up"] for node in pool.status(PATIENCE)["nodes"])
+    cluster.terminate(NODE)  # As an operator does with a service that seems stuck.
+    cluster.restart(NODE)
     os.kill(cluster.custodian["pid"], signal.SIGCONT)
     cluster.await_page(NODE, "/readyz")
     assert_readable(cluster, objects)
