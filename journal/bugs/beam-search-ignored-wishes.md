@@ -12,6 +12,6 @@
 
 **The same mistake elsewhere.** Behind LMCache a `ttl` or `retain` was ignored. So was a `max_offload_tokens` of `"0"` or `0.0`. Both now get 400.
 
-**Tests.** `test_every_kind_of_route_obeys_the_wishes_or_refuses_them` and `test_a_ttl_that_lmcache_would_ignore_is_refused`. The script shows no harm.
+**Tests.** `test_every_kind_of_route_obeys_the_wishes_or_refuses_them` and `test_a_ttl_that_lmcache_would_ignore_is_refused`. The script shows no harm on vLLM 0.32 to 0.35. A real pooling engine answered 400 on four routes, which no test in CI covers.
 
 **The price.** Requests whose wishes were ignored in those ways are now refused.

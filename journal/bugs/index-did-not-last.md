@@ -24,5 +24,15 @@
 | Disks take small objects | Each keeps a record in memory that is larger than itself, and would push others off |
 
 **Tests.** `tests/cluster/kv/test_lasting.py`. Before the fix, its first test loaded nothing for any of four kinds of model, and the second lost three of them. Both scripts show no harm.
+So does a copy of the first for Qwen3-Next on vLLM 0.36, which expects 768 tokens and not 1,024, as that model's blocks give here. Four chats of Gemma-3 on SGLang also loaded all their tokens, with all 80 objects only on disks.
 
 **The price.** A match whose index ends before its full attention does takes one more lookup, and so does each save. Engines of earlier releases do not see the checkpoints that new ones save. State whose old index has already gone stays out of reach until it is saved again.
+
+Medians in ms of `HybridCache` with full attention and a window, in three alternating runs on a busy machine:
+
+| | Save | Match | Load |
+| --- | --- | --- | --- |
+| 256 tokens, before | 3.0 to 3.9 | 0.43 to 0.58 | 0.32 to 0.42 |
+| After | 3.5 to 3.9 | 0.44 to 0.55 | 0.35 to 0.46 |
+| 16,384 tokens, before | 17.5 to 20.2 | 0.74 to 0.83 | 1.6 to 2.7 |
+| After | 18.7 to 21.3 | 0.70 to 0.87 | 1.7 to 2.6 |

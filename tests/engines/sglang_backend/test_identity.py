@@ -85,11 +85,7 @@ def test_a_setting_of_the_host_cache_counts_unless_it_is_known_to_be_harmless(ll
 
     assert with_memory(hicache_ratio=3, hicache_storage_backend="dynamic") == with_memory()
     assert with_memory(hicache_novelty=1) != with_memory()
-
-
-@pytest.mark.skipif("hicache_mamba_dtype" not in dir(ServerArgs), reason="it came with SGLang 1.0.2")
-def test_so_does_quantizing_recurrent_state_there(llama):
-    assert identity(llama, hicache_mamba_dtype="int8") != identity(llama)
+    assert with_memory(hicache_mamba_dtype="int8") != with_memory()
 
 
 @pytest.mark.parametrize(
