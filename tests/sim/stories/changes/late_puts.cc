@@ -17,7 +17,7 @@ class LatePuts : public Story {
   }
 
   void TearDown() override {
-    const auto clear = [](client::Engine& engine, auto done) { engine.ClearAsync({60s}, done); };
+    const auto clear = [](client::Engine& engine, const auto& done) { engine.ClearAsync({60s}, done); };
     EXPECT_EQ(Await(Launch<uint64_t>(*eraser_, clear)), Code::kOk);
     Story::TearDown();  // It removes only the keys of its own clients.
   }
@@ -40,18 +40,19 @@ class LatePuts : public Story {
   }
 
   auto BeginPut(const std::string& key, Date as_of, Duration timeout = 30s) {
-    return Launch<bool>(*writer_, [=](client::Engine& engine, auto done) {
+    return Launch<bool>(*writer_, [=](client::Engine& engine, const auto& done) {
       engine.PutAsync(key, {}, {.timeout = timeout}, done, as_of);
     });
   }
 
   Code Clear(const std::string& prefix) {
-    return Await(Launch<uint64_t>(
-        *eraser_, [=](client::Engine& engine, auto done) { engine.ClearPrefixAsync(prefix, {60s}, done); }));
+    return Await(Launch<uint64_t>(*eraser_, [=](client::Engine& engine, const auto& done) {
+      engine.ClearPrefixAsync(prefix, {60s}, done);
+    }));
   }
 
   bool IsGone(const std::string& key) {
-    return Await(Launch<ObjectInfo>(*eraser_, [=](client::Engine& engine, auto done) {
+    return Await(Launch<ObjectInfo>(*eraser_, [=](client::Engine& engine, const auto& done) {
              engine.StatAsync({key}, {.timeout = 30s}, [done](const auto& infos) { done(infos[0]); });
            })) == Code::kMiss;
   }
