@@ -26,7 +26,7 @@ class LatePuts : public Story {
 
   // `start` is given the call's callback. The outcome is filled in as time passes.
   template <typename T, typename Start>
-  std::shared_ptr<std::optional<Code>> Launch(Program& client, Start start) {
+  std::shared_ptr<std::optional<Code>> Launch(Program& client, const Start& start) {
     auto code = std::make_shared<std::optional<Code>>();
     client.process->After(0s, [&client, start, code] {
       start(*client.client, [code](const Result<T>& result) { *code = result.status().code(); });
