@@ -83,11 +83,15 @@ def test_the_command_pins_what_it_finds(pool, shared_pool, namespace) -> None:
     assert (pin("k", "--for", "0"), pool.explain("k").pinned_for) == (0, 0)
 
 
-def test_keys_that_fail_alike_share_an_exception(pool) -> None:
+def test_keys_that_fail_alike_share_an_exception(start_pool) -> None:
     """Making one for each would end a large call late."""
-    outcomes = pool.pin([*map(str, range(4096))], 1, timeout=0)
-    assert len(outcomes) == 4096
-    assert len(set(map(id, outcomes))) < 60
+    cluster = start_pool(metas=1, nodes=1, replicas=1)
+    with cluster.connect() as pool:
+        cluster.pause("meta:0")
+        outcomes = pool.pin([*map(str, range(65536))], 1, timeout=2)
+    cluster.resume("meta:0")
+    assert len(outcomes) == 65536
+    assert len(set(map(id, outcomes))) < 1000
 
 
 def test_under_asyncio(shared_pool, namespace) -> None:
