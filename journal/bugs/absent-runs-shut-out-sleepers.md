@@ -11,3 +11,5 @@ Reading it showed a second mistake: runs that were forgotten already, and only w
 **Test.** `OverAThousandAbsentRunsShutNoSleeperOut` failed before with "node 0 stays out, though the ledger is sound". No story reaches 8,192.
 
 **Cost.** A pool that loses thousands of nodes at addresses that are never used again keeps up to 8,192 runs until `rangewell forget absent`, at about 60 KB each in a server with 256 shards.
+
+**On real processes,** by the tester's script, once, on a busy machine: of the five paused nodes' 91 objects none missed. After the outage of 1,080, no node stayed out and none of 10,000 objects missed.

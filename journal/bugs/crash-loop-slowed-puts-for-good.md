@@ -10,3 +10,5 @@ Only arrays that go by id still have the table's size.
 **Test.** In `NoPassVisitsARunThatHasDeparted`, passes visited 44 slots for 4 nodes before. `NewRuns` now measures the table by `id_limit()`, which is the same number as before.
 
 **Cost.** A node's coming or going moves a few kilobytes. Runs that are absent, up to 512 succeeded ones for ten minutes, are still visited by each shard's survey, at one bit each if the index knows them.
+
+**On real processes,** by the tester's script, once, on a busy machine: two minutes after the last crash a put took 126 us of the servers' time, against 113 us before the loop.

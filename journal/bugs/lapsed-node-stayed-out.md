@@ -12,3 +12,5 @@ And a remove said *false* of a lapsed node's object. It now says *true* for as l
 **Tests.** In `Clones.SoDoesOneThatIsLater` it keeps its live object, and drops a removed and a replaced one, through cold takeovers and overflows.
 `DeadRunsReceiptsTakeNoRoomFromASleepers` and `ButNotForTheSakeOfARunThatHasCrashed` check that the receipts which now last cost nobody else.
 `ButOneWithoutReceiptsStillStaysOutWholeUntilItIsToldToDrop` shows what is left.
+
+**On real processes,** by the tester's script, once, on a busy machine: with early removes and an overflow, all 31 objects that only the lapsed node had were read. No remove gave a wrong answer.

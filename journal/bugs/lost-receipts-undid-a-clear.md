@@ -11,3 +11,5 @@ Cells of an earlier release do not. They are still kept together by their addres
 **Test.** `TheLossOfOneCellOfReceiptsUndoesNoClear`, which loses the first cell on one seed and the second on the other.
 
 **Cost.** A folder whose keys lie in several cells is named in each. Those repeats do not count against the budget, and can at most double a holder's share of the ledger.
+
+**On real processes,** by the tester's script, once, on a busy machine: none of the 1,400 objects came back.

@@ -12,3 +12,5 @@
 Only its first stream counts now: `AnUnknownRunIsNotAwaitedAgainWithEachStreamOfItsSuccessor`.
 
 **Cost.** Up to one round trip more for misses, at the end of that lease.
+
+**On real processes,** by the tester's script, once, on a busy machine: beside the node on the bad link, 32 of 32 puts and as many misses were in time.

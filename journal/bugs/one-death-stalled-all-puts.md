@@ -20,3 +20,5 @@ Inventories are not paused. One message feeds all of a server's shards, whose st
 **Test.** In `ANodesDeathCostsAPutAFewRoundTripsAndItsReturnOnlyThePatience`, with 30,000 objects, a put waited for 20 round trips to the standby before, after the death and after the return.
 
 **Cost.** A pass goes no faster than the standby takes its changes. A standby that is over 0.5 s behind is now dropped even if it keeps answering, and a takeover is cold until it is named again.
+
+**On real processes,** by the tester's script, once, on a busy machine: none of 3,400 puts failed, and the slowest took 0.24 s.

@@ -16,3 +16,5 @@ This one also makes the stale one of two copies of a run drop the object when it
 - A remove is refused as *busy* while etcd is over 90% full, or its shard has had a whole log's worth within 11 s: 6,400 a second with 256 shards, and 400 with 4,096.
   A tester, a model, reached that by removing one absent key again and again. Such removes now share a tombstone in the head: `RemovesOfOneKeyTakeNoMoreRoomThanOne`.
 - A put in that same moment still logs nothing. If its version is evicted before the kept node lists, the older one is served, which the operator's order allows.
+
+**On real processes,** by the tester's script, once, on a busy machine: beside 886 removes a second of one key, none of another tenant's 15 calls was refused.

@@ -10,3 +10,5 @@ One that left without having read it may still poll, and is waited for as before
 **Test.** `ARemoveWaitsOnlyForTheLeaseOfAHolderThatHasDied` failed on 4 seeds of 4 before.
 
 **Cost.** None. These times are in each server's memory, so a keeper that has just started counts from when it first saw the view.
+
+**On real processes,** by the tester's script, once, on a busy machine: the 20 removes took 11.4 s.

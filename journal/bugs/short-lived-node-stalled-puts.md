@@ -15,3 +15,5 @@ The rule is in the model of the membership.
 **Test.** `OneThatDiesBeforeItsFirstReportHoldsUpNoCall` failed on 4 seeds of 4 before.
 
 **Cost.** None. If the shard changes hands within that run's lease, the heir still waits for it.
+
+**On real processes,** by the tester's script, once, on a busy machine: puts timed out for 0 s of 60, through 269 crashes.

@@ -314,6 +314,8 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
       Count(copy.node, unheard);
     }
   }
+  // No holder serves what has expired, wherever it is.
+  if (unheard.may_be_heard && HasExpired(*entry)) unheard.may_be_heard = Survey().unknown.may_be_heard;
   return unheard;
 }
 

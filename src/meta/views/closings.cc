@@ -16,6 +16,20 @@ bool MayStillPoll(const wire::StoredView::Server& server, const wire::PoolMap& m
          std::ranges::count(map.members(), server.address(), &wire::Member::address) == 0;
 }
 
+// Further deaths must not open a view again, nor a restart of every server begin the count again.
+void NoteProgress(const View& view, const wire::PoolMap& map, bool closed, Duration waited,
+                  wire::ViewDelta& news) {
+  wire::ViewDelta::Progress progress;
+  for (const wire::StoredView::Server& server : view.servers) {
+    if (closed && !server.shut_out() && wire::FindMember(map, server.id()) == nullptr)
+      progress.add_shut_out(server.id());
+  }
+  if (waited >= view.waited + kLogProgressEvery) progress.set_waited_s(waited / 1s);
+  if (progress.ByteSizeLong() == 0) return;
+  progress.set_view(view.number);
+  *news.add_progress() = std::move(progress);
+}
+
 }  // namespace
 
 void Closings::Follow(const ViewLog& log, const wire::PoolMap& map, const Watches& watches) {
@@ -69,23 +83,13 @@ bool Closings::HasRunOut(const Superseded& old, const ViewLog& log, const wire::
   if (unheard.empty() || now >= closing.superseded + WithClockMargin(view.outage_limit) ||
       VotersHaveMovedOn(old, log))
     closing.closed = std::min(closing.closed, now);
-  if (closing.closed != kNever && leases_over && now >= closing.closed + kRenewalWait) return true;
+  const bool closed = closing.closed != kNever;
+  const bool renewals_over = closed && now >= closing.closed + kRenewalWait;
+  if (renewals_over && leases_over) return true;
 
-  // Further deaths must not open it again, nor a restart of every server begin the count again.
-  wire::ViewDelta::Progress progress;
-  for (const wire::StoredView::Server& server : view.servers) {
-    if (closing.closed != kNever && !server.shut_out() && wire::FindMember(map, server.id()) == nullptr)
-      progress.add_shut_out(server.id());
-  }
-  if (now >= closing.superseded + view.waited + kLogProgressEvery)
-    progress.set_waited_s((now - closing.superseded) / 1s);
-  if (progress.ByteSizeLong() > 0) {
-    progress.set_view(view.number);
-    *news_.add_progress() = std::move(progress);
-  }
-  const bool may_serve = closing.closed == kNever && !old.leavers.empty();
-  leavers_may_serve_ |= may_serve;
-  if (may_serve && now >= closing.superseded + kLeaseWait) {
+  NoteProgress(view, map, closed, now - closing.superseded, news_);
+  leavers_may_serve_ |= !renewals_over && !old.leavers.empty();
+  if (!closed && !old.leavers.empty() && now >= closing.superseded + kLeaseWait) {
     for (const wire::StoredView::Server* server : unheard) awaited_servers_.insert(server->address());
   }
   return false;

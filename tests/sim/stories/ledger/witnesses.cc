@@ -21,6 +21,26 @@ class Witnesses : public LostLedger {
     MakeAbsent(first());
   }
 
+  void EmptyAllButTheFirst() {
+    for (Program& node : sim->nodes()) {
+      if (&node != &first()) sim->Stop(node);
+    }
+    Until([&] { return std::ranges::count_if(sim->nodes(), &Program::running) == 1; });
+    for (Program& node : sim->nodes()) sim->Start(node);
+    sim->RunFor(15s);
+  }
+
+  // Only a forgotten node has "removed". A remove would log a tombstone, which nodes witness.
+  void EndItWithoutATombstone() {
+    ASSERT_TRUE(Put("removed", /*replicas=*/1).yes);
+    Program& holder = *Holders("removed").at(0);
+    sim->Stop(holder);
+    Until([&] { return !holder.running(); });
+    sim->Start(holder);
+    sim->RunFor(3s);
+    ASSERT_TRUE(Head("removed").tombstones().empty());
+  }
+
   // The first node has both keys only on its disk, and has failed.
   void BeginWithAStoppedNode(int nodes) {
     Begin({.nodes = nodes, .metas = 1, .replicas = 1, .shards = 1, .node_memory = 2 << 20, .drives = 1});
@@ -253,12 +273,13 @@ TEST_P(Witnesses, ALostRemoveAmongManyIsNotUndone) {
   Return();
 }
 
-TEST_P(Witnesses, NorIsOneThatPassedAForgottenNodeBy) {
+TEST_P(Witnesses, NorIsOneThatLeftNoTombstoneForAForgottenNode) {
   BeginWithASleeper();
+  EmptyAllButTheFirst();
   LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(sim->Forget("absent").ok());
   sim->RunFor(10s);
-  ASSERT_TRUE(Remove("removed").yes);
+  EndItWithoutATombstone();
   GoBackTo(std::move(before));
   Return();
 }
@@ -277,10 +298,11 @@ TEST_P(Witnesses, NorIfThePoolHasSinceGotItsFirstDisk) {
   sim->RunFor(3s);
   const Time before_its_last_sync = Owner("k").process->Now() - 2 * kHeartbeatInterval;
   MakeAbsent(first());
+  EmptyAllButTheFirst();
   LedgerService::Contents before = sim->ledger().contents();
   ASSERT_TRUE(sim->Forget("absent").ok());
   sim->RunFor(10s);
-  ASSERT_TRUE(Remove("removed").yes);
+  EndItWithoutATombstone();
   sim->Kill(sim->nodes()[1]), sim->nodes()[1].media = disks, sim->Start(sim->nodes()[1]);
   Until([&] { return Head("k").has_checkpoint(); });
   const Stamp checkpoint = wire::StampOf(Head("k").checkpoint());

@@ -205,7 +205,8 @@ TEST_P(Clones, ANodeThatAnOperatorForgotNeedsNoFurtherOrderThoughALaterRunHasLap
   sim->Pause(original());
   sim->RunFor(20s);
   ASSERT_TRUE(sim->Forget(GetParam() % 2 == 0 ? original().address : std::string(wire::kAbsentNodes)).ok());
-  ASSERT_TRUE(Remove("k").ok() && Remove("kept").ok());
+  ASSERT_TRUE(Remove("k").ok());
+  ASSERT_TRUE(Put("kept").yes);  // It logs no tombstone, and its version is lost with the other node.
   Restart(other());
   sim->RunFor(11min);
   ASSERT_TRUE(Views().Snapshot().any_lapsed());

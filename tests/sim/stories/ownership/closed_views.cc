@@ -99,6 +99,17 @@ TEST_P(ClosedViews, WhatAServersNodesServeBeyondAPartitionIsNoMiss) {
   EXPECT_CODE(sim->Await(sim->Stat(1, "never put")), kMiss);
 }
 
+// A known issue. The view closes, so the holder serves nothing. Servers tell each other whom they hear only
+// through the ledger.
+TEST_P(ClosedViews, ButANodeThatOnlyAServerWithoutTheLedgerHearsIsStillTakenForSilent) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  Cut(Standby("k").id(), sim->ledger().place().id);
+  Cut(*Holders("k").at(0), Owner("k"));
+  sim->RunFor(30s);
+  KNOWN_ISSUE(Read("k").status.code() != Code::kMiss);
+}
+
 // No node that runs can say that it was in one of those views.
 TEST_P(ClosedViews, AViewWithoutNamesClosesOnceEveryNodeRunsAgain) {
   Begin({.nodes = 2, .metas = 3, .shards = 1});

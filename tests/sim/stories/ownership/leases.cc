@@ -368,6 +368,9 @@ TEST_P(Leases, ARemoveWaitsOutTheLastRenewalOfAViewThatHasClosed) {
   Until([&] { return Views().latest().voters.size() == 2; });
   sim->RunFor(200ms);
   ASSERT_TRUE(Served());
+  sim->RunFor(1s);
+  EXPECT_NE(sim->Await(sim->Stat(0, "k", 200ms)).status.code(), Code::kMiss);
+  ASSERT_TRUE(Served());
   EXPECT_CODE(Remove("k"), kOk);
   ExpectNeverServed();
 }
@@ -434,7 +437,7 @@ TEST_P(Leases, NorIfItStillHadItsLease) {
   sim->Pause(*holder);
   sim->RunFor(5s);
   for (int tries = 0; Forget(*holder) != wire::OK; sim->RunFor(200ms)) ASSERT_LT(++tries, 40);
-  EXPECT_CODE(Remove("k"), kOk);
+  ReplaceAndLoseTheObject();
   sim->Resume(*holder);
   ExpectNeverServed();
 }

@@ -19,8 +19,10 @@ TEST_P(Story, AnUnfinishedPutWhoseHoldersDiedIsNotCalledEvictedByAnHeir) {
   sim->Kill(owner);
   sim->Start(second);
   sim->RunFor(20s);
+  // Every node died with it, so there is no miss until it is forgotten.
+  Client(1).client->ForgetAsync(owner.address, {}, [](const auto& done) { EXPECT_TRUE(done.ok()); });
+  sim->RunFor(kLeaseWait);
   sim->Resume(Client(0));
-  EXPECT_TRUE(sim->Forget(owner.address).ok());  // Every node died with it, so there is no miss until then.
   sim->RunFor(1s);
   const Call& read = Read("k", 1);
   EXPECT_CODE(read, kMiss);
