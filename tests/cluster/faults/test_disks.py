@@ -313,6 +313,17 @@ def test_another_pools_disks_are_neither_served_nor_emptied(start_pool, disks):
         assert hits(pool, objects) == set(objects)
 
 
+def test_another_pools_disks_hold_up_no_drain(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        fill(cluster, pool, 100)
+    cluster.terminate("node:0")
+    other = with_disks(start_pool, disks, nodes=2, size="64MiB")
+    eventually(lambda: cluster.id in log_of(other, "node:0"))
+    drained = other.run("drain", other.processes["node:0"]["listen"], "--timeout", str(PATIENCE))
+    assert drained.returncode == 0, drained.stderr
+
+
 @pytest.mark.parametrize("fault", ["rotten", "truncated", "swapped"])
 def test_what_a_bad_disk_held_becomes_a_miss_and_can_be_put_again(start_pool, disks, fault):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")

@@ -76,7 +76,8 @@ TEST_P(ExpiryStart, APutWhoseObjectExpiresBeforeAllItsReplicasAreCompleteEndsAtO
   Begin();
   const Call& put = BeginPut(2s);
   sim->Pause(UntilHalfCommitted("k"));
-  EXPECT_CODE(sim->Await(put), kUnavailable);
+  KNOWN_ISSUE(sim->Await(put).ok());
+  EXPECT_CODE(put, kUnavailable);
   EXPECT_LT(put.end - put.start, 6s);
 }
 

@@ -11,7 +11,9 @@ TEST_P(Story, AReadIsStillUnavailableDuringARemoveThatIsOnlySlow) {
       {.from = Holders("k").at(0)->id(), .to = Owner("k").id(), .delay = 500ms, .steady = true});
   sim->Remove(0, "k", 30s);
   Until([&] { return Holders("k").empty(); });
-  KNOWN_ISSUE(Read("k", 1, 5s).status.code() == Code::kMiss);
+  const Call& read = Read("k", 1, 5s);
+  KNOWN_ISSUE(read.status.code() == Code::kMiss);
+  EXPECT_CODE(read, kUnavailable);
   sim->network().Remove(delay);
 }
 

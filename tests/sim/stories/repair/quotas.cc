@@ -486,7 +486,12 @@ TEST_P(QuotaWithDisks, ADrainEvictsNothingAndNorDoesARestartAfterIt) {
   Drain(sim->nodes()[0]);
   ExpectNoMoreEvictions(kMemory);
   EXPECT_EQ(added.node->stats().replicas, 50U);
-  EXPECT_EQ(added.node->stats().used < kMemory + kSize, has_drive);
+  const bool within_quota = added.node->stats().used < kMemory + kSize;
+  if (has_drive) {
+    EXPECT_TRUE(within_quota);
+  } else {
+    KNOWN_ISSUE(within_quota);
+  }
   RestartWithMemory(added);
   ExpectNoMoreEvictions(kMemory);
 }
@@ -665,6 +670,7 @@ TEST_P(Story, ButItsNamespaceStillExceedsAQuotaByWhatIsHeld) {
   sim->RunFor(2min);
   ASSERT_TRUE(sleeper.StaysOut());
   KNOWN_ISSUE(BytesHeld(*sim) <= 2 * kSize);
+  EXPECT_EQ(BytesHeld(*sim), 12 * kSize);
   RecoverAndKeep();
   Until([&] { return BytesHeld(*sim) == 2 * kSize; });
 }
