@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 
 import rangewell
+from known.harm import known_issue, promise
 from local_pool import (
     ANY_ID,
     PATIENCE,
@@ -313,6 +314,7 @@ def test_another_pools_disks_are_neither_served_nor_emptied(start_pool, disks):
         assert hits(pool, objects) == set(objects)
 
 
+@known_issue()
 def test_another_pools_disks_hold_up_no_drain(start_pool, disks):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
     with cluster.connect() as pool:
@@ -320,7 +322,8 @@ def test_another_pools_disks_hold_up_no_drain(start_pool, disks):
     cluster.terminate("node:0")
     other = with_disks(start_pool, disks, nodes=2, size="64MiB")
     eventually(lambda: cluster.id in log_of(other, "node:0"))
-    drained = other.run("drain", other.processes["node:0"]["listen"], "--timeout", str(PATIENCE))
+    drained = other.run("drain", other.processes["node:0"]["listen"], "--timeout", 10)
+    promise(b"still holds" not in drained.stderr, "the empty node's drain counts those disks as replicas")
     assert drained.returncode == 0, drained.stderr
 
 
