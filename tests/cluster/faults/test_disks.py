@@ -320,8 +320,8 @@ def test_another_pools_disks_hold_up_no_drain(start_pool, disks):
     with cluster.connect() as pool:
         fill(cluster, pool, 100)
     cluster.terminate("node:0")
-    other = with_disks(start_pool, disks, nodes=2, size="64MiB")
-    eventually(lambda: cluster.id in log_of(other, "node:0"))
+    other = with_disks(start_pool, disks, nodes=3, size="64MiB")
+    eventually(lambda: metric(other, "disk_held_drives") == 2)
     drained = other.run("drain", other.processes["node:0"]["listen"], "--timeout", 10)
     promise(b"still holds" not in drained.stderr, "the empty node's drain counts those disks as replicas")
     assert drained.returncode == 0, drained.stderr

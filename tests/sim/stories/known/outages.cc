@@ -39,6 +39,22 @@ TEST_P(KnownOutage, APutStillFailsWhileItsOwnerIsCutOffFromTheNodes) {
   KNOWN_ISSUE(std::ranges::all_of(puts, &Call::ok));
 }
 
+TEST_P(KnownOutage, OnlyCopiesAreStillUnavailableWhileTheirOwnerLosesTheirNodesLargePackets) {
+  Begin({.nodes = 3, .shards = 8});
+  for (int i = 0; i < 300; ++i) sim->Put(0, std::to_string(i), 10, 30s, /*replicas=*/1);
+  sim->AwaitCalls();
+  const Program& node = sim->nodes()[0];
+  sim->network().narrow = {{node.id(), sim->metas()[0].id()}};
+  RestartMetas();
+  sim->RunFor(8s);
+  std::vector<const Call*> stats(60);
+  for (int i = 0; i < 60; ++i) stats[i] = &sim->Stat(1, std::to_string(i), 1s);
+  sim->AwaitCalls();
+  KNOWN_ISSUE(std::ranges::all_of(stats, &Call::ok));
+  EXPECT_GT(std::ranges::count_if(stats, &Call::ok), 0);  // The other nodes' objects.
+  sim->network().narrow = {};
+}
+
 TEST_P(KnownOutage, APutIsStillInvalidJustAfterARecoveryWhileNodesAreAway) {
   Begin({.nodes = 3});
   ASSERT_TRUE(Put("k", /*replicas=*/3).yes);

@@ -45,13 +45,8 @@ TEST_P(Story, ANodeIsNotSilentWhileOnlyItsSmallPacketsReachOneServer) {
   sim->network().narrow = {{node.id(), sim->metas()[0].id()}};
   sim->network().ResetConnections(node.id(), 100);
   sim->RunFor(40s);
-  int found = 0;
-  for (int i = 0; i < 60; ++i) {
-    const Call& stat = sim->Await(sim->Stat(1, std::to_string(i), 200ms));
-    EXPECT_NE(stat.status.code(), Code::kMiss);
-    found += stat.ok();
-  }
-  KNOWN_ISSUE(found == 60);
+  for (int i = 0; i < 60; ++i)
+    EXPECT_NE(sim->Await(sim->Stat(1, std::to_string(i), 200ms)).status.code(), Code::kMiss);
   sim->network().narrow = {};
 }
 
