@@ -27,3 +27,12 @@ The three scripts reach their cases and show no harm.
 
 **Not covered.** LMCache's stores name no request. A late chunk of an erased answer passes if another request under the same salt was looked up after the erasure. No lookup reaches it without its prompt's chunks, but it lies in the pool. That is the marked case of `test_an_erased_requests_late_store_is_refused_though_its_salt_is_used_again`.
 At first all chunks went by their salt, and its other case failed too. I found no way to pass a time from vLLM through LMCache's server, which gives its plug-ins only keys and bytes. A lookup that a paused LMCache reads only after the erasure also counts as later.
+
+## What a tester of the fix found
+
+| Find | Cause | Outcome |
+| --- | --- | --- |
+| With a cut link to one meta server, 2 of 16 erased users had state again | The forwarder copies a call field by field, and lacked both new ones. A put that got no stamp went undated | It copies them, and such a put now fails. So salted state is not saved through servers of earlier releases. Story: `SoItDoesWhenAnotherServerForwardsThePut`. The script shows 0 of 16 |
+| SGLang stored 4 of 4 requests that had arrived 0.5 s before the erasure, during a long step | They were dated when the scheduler read them | The front end sends its own time along. Test: `test_a_request_tells_the_scheduler_when_it_reached_the_front_end`. The script shows 0 of 4 |
+| Behind LMCache, a request that was still queued in vLLM at the erasure was stored | LMCache looks up only when vLLM admits a request | Not changed. That request had not ended, and the page that I had written promised too much. It now says from when a request counts. LMCache's eager lookup might close it, but holds locks for queued requests, and there was no time to test that |
+| With LMCache's `save_decode_cache`, a salted chat whose first prompt is under a chunk is not shared after a takeover | Nothing of that salt was ever looked up, so its chunk is as old as the plug-in. The fix brought this | Open. Dating it by its store, less a bound, would let a stalled LMCache store an erased prompt, so the safe rule stays. Marked test: `test_a_salted_chunk_that_nobody_looked_up_is_stored_after_a_takeover` |

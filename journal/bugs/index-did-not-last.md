@@ -36,3 +36,11 @@ Medians in ms of `HybridCache` with full attention and a window, in three altern
 | After | 3.5 to 3.9 | 0.44 to 0.55 | 0.35 to 0.46 |
 | 16,384 tokens, before | 17.5 to 20.2 | 0.74 to 0.83 | 1.6 to 2.7 |
 | After | 18.7 to 21.3 | 0.70 to 0.87 | 1.7 to 2.6 |
+
+## What a tester of the fix found
+
+In a full pool, the indexes of 12 hot prompts were all shed to one copy while their state kept two, and a node's death cost 2 of them. A touch is a use, but no read, and only reads keep a spare.
+A load now also reads one byte of each of the index's objects, and waits at most 20 ms for that. It is one more round trip, which the table above does not include. The script then shows no index with one copy.
+Test: `test_a_load_reads_its_index_too_so_that_a_full_pool_sheds_neither`.
+
+The first objects of a chain that loads skip are still only touched, and may be shed like any object that nobody reads. Reading them could bring hundreds of MB back from a disk for nothing.

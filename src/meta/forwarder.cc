@@ -30,6 +30,7 @@ wire::Message CopyOf(const wire::Message& call) {
     place.set_key(call.place().key());
     place.set_size(call.place().size());
     place.set_replicas(call.place().replicas());
+    place.set_wants_stamp(call.place().wants_stamp());
     *place.mutable_keep() = call.place().keep();
     *place.mutable_avoid() = call.place().avoid();
     if (call.place().has_in_doubt()) CopyVersion(call.place().in_doubt(), place.mutable_in_doubt());
@@ -43,6 +44,8 @@ wire::Message CopyOf(const wire::Message& call) {
     commit.set_exact_replicas(call.commit().exact_replicas());
     commit.set_completes(call.commit().completes());
     commit.set_ttl_ms(call.commit().ttl_ms());
+    if (call.commit().has_as_of())
+      wire::SetStamp(commit.mutable_as_of(), wire::StampOf(call.commit().as_of()));
   } else if (call.has_list()) {
     wire::List& list = *copy.mutable_list();
     list.set_shard(call.list().shard());

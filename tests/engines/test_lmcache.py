@@ -177,6 +177,20 @@ def test_an_erased_requests_late_store_is_refused_though_its_salt_is_used_again(
         promise(not is_stored_after_a_lookup(erased, later), "the erased request's chunk was stored")
 
 
+@known_issue()
+def test_a_salted_chunk_that_nobody_looked_up_is_stored_after_a_takeover(site):
+    key = encode_storage_key(dataclasses.replace(make_object_keys(1)[0], cache_salt="short prompt"))
+    with contextlib.closing(RangewellConnector(pool=site.cluster.address, **UNMARKED | SETTINGS)) as adapter:
+        site.heal()  # The pool's meta server is now younger than the plug-in.
+
+        def outcome() -> tuple[bool, str]:
+            adapter.submit_batch_set([key], [memoryview(bytes(8))])
+            return eventually(adapter.drain_completions)[0][1:3]
+
+        eventually(lambda: not outcome()[1])  # It has connected.
+        promise(outcome()[0], "the chunk was taken for older than the takeover")
+
+
 def test_a_host_whose_gpus_have_amds_own_fp8_shares_nothing_with_others(site, client, monkeypatch):
     site.heal()
     assert client.store(range(2))

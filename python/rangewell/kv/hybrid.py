@@ -7,10 +7,11 @@ a few tokens, which we call checkpoints. A hit is a token at which every group h
 
 Each group has a PrefixCache. A window's chains of objects begin where a checkpoint's window begins, and
 where windows overlap the later one continues the earlier one's chain. To learn where to look, a match first
-follows the index: one more chain, whose objects end at the checkpoints. Their bytes are never read, and are
+follows the index: one more chain, whose objects end at the checkpoints. Their bytes mean nothing, and are
 there only so that disks take them.
 """
 
+import contextlib
 import dataclasses
 import math
 import time
@@ -28,6 +29,7 @@ from rangewell.kv.tree import Match, Piece
 # These bound the lookups that a match spends on a prompt whose windows have been evicted.
 _MAX_CHECKPOINTS_TRIED = 4
 _MAX_CHAINS_TRIED = 6
+_INDEX_READ_TIMEOUT = 0.02  # No load needs its answer.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -173,7 +175,7 @@ class HybridCache:
                 return start
         for index in (self._index, self._old_index):
             if index.layout in hit.matches:
-                self._caches[index].touch(hit.matches[index.layout])
+                self._use_index(index, hit.matches[index.layout])
         return good
 
     def save(
@@ -235,6 +237,13 @@ class HybridCache:
     def prefetch(self, hit: Hit, *, timeout: float = 30.0) -> None:
         """Brings all that the hit needs from disks into memory. Raises the first failure."""
         _raise_first(self._pool.prefetch([piece.key for piece in hit.pieces], timeout=timeout))
+
+    def _use_index(self, index: Group, match: Match) -> None:
+        """Only what is read keeps all its replicas in a full pool, as the state that was just loaded does."""
+        self._caches[index].touch(match)
+        reads = [rangewell.ObjectRead(piece.key, [(0, 1)], bytearray(1)) for piece in match.pieces]
+        with contextlib.suppress(rangewell.Error, ValueError):
+            self._pool.read_many(reads, fail_fast=True, timeout=_INDEX_READ_TIMEOUT)
 
     def _match_indexes(self, prompt: Prompt, tokens: int, deadline: float) -> list[Match]:
         """The index, and after it the old one if that reaches further."""

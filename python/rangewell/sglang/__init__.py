@@ -4,6 +4,7 @@ Every SGLang beside this package imports it, whether or not it uses Rangewell. S
 imported until the back end is asked for.
 """
 
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,23 @@ def register() -> None:
 
     HookRegistry.register("sglang.srt.model_loader.loader._initialize_model", _make_model, HookType.AROUND)
     HookRegistry.register("sglang.srt.lora.lora.LoRAAdapter.initialize_weights", _adapter_loaded)
+    _send_arrivals()
+
+
+def _send_arrivals() -> None:
+    """Has a request tell the scheduler when it reached the front end, which may be a long step earlier."""
+    from sglang.srt.observability.req_time_stats import APIServerReqTimeStats, ReqTimeStatsBase
+
+    describe = ReqTimeStatsBase.__getstate__
+
+    def describe_with_arrival(times: Any) -> dict[str, Any]:
+        arrived = times.rangewell_arrived
+        if isinstance(times, APIServerReqTimeStats) and times.created_time:
+            arrived = time.time() - (time.perf_counter() - times.created_time)
+        return {**describe(times), "rangewell_arrived": arrived}
+
+    # Each process on the way keeps only the fields that its own class has.
+    ReqTimeStatsBase.rangewell_arrived, ReqTimeStatsBase.__getstate__ = None, describe_with_arrival
 
 
 def _is_asked_for() -> bool:

@@ -60,7 +60,8 @@ def _watch_arrivals() -> Arrivals:
         checkpoint(cache, req, **options)
         if req.cache_salt and req.last_node is not None:
             tree, node = cache.tree_core, req.last_node
-            arrived = time.time() - (time.perf_counter() - req.time_stats.scheduler_recv_time)
+            arrived = getattr(req.time_stats, "rangewell_arrived", None)  # From a front end with our plug-in.
+            arrived = arrived or time.time() - (time.perf_counter() - req.time_stats.scheduler_recv_time)
             arrivals.note([*tree.get_prefix_hash_values(node), *tree.get_hash_values(node)], arrived)
 
     UnifiedRadixCache._checkpoint_into_tree = checkpoint_and_note

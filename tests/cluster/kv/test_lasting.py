@@ -89,6 +89,18 @@ def test_a_prompt_that_is_only_loaded_keeps_what_its_loads_do_not_read(
             put_others(pool, 1)
 
 
+def test_a_load_reads_its_index_too_so_that_a_full_pool_sheds_neither(pool: rangewell.Pool) -> None:
+    chat = Chat(pool, "recurrent")
+    chat.save(32, TOKENS)
+
+    def reads_of_a_load() -> int:
+        before = pool.counters()["reads"]
+        assert chat.load() == TOKENS
+        return pool.counters()["reads"] - before
+
+    eventually(lambda: reads_of_a_load() == 2)  # The state is one.
+
+
 @pytest.mark.parametrize("model", ["window", "all"])
 def test_state_with_the_index_of_an_earlier_release_still_loads(pool: rangewell.Pool, model: str) -> None:
     chat = Chat(pool, model)

@@ -211,6 +211,8 @@ void PutOperation::Proceed() {
 }
 
 void PutOperation::Commit() {
+  if (as_of_ && !as_of_stamp_)
+    return End({Code::kInvalid, "the pool cannot tell whether this was erased: upgrade its meta servers"});
   wire::Message call;
   wire::Commit& commit = *call.mutable_commit();
   commit.set_key(key_);

@@ -74,6 +74,17 @@ TEST_P(LatePuts, AClearRefusesOnlyOlderDataOfItsOwnKeys) {
   EXPECT_EQ(Await(BeginPut("ann/new", Today())), Code::kOk);
 }
 
+TEST_P(LatePuts, SoItDoesWhenAnotherServerForwardsThePut) {
+  const Date before = Today();
+  EXPECT_EQ(Clear("ann/"), Code::kOk);
+  Cut(*writer_, Owner("k"));
+  sim->RunFor(5s);
+  EXPECT_EQ(Await(BeginPut("bob/old", before)), Code::kOk);
+  EXPECT_EQ(Await(BeginPut("ann/old", before)), Code::kInvalid);
+  EXPECT_TRUE(IsGone("ann/old"));
+  Heal();
+}
+
 TEST_P(LatePuts, NoneThatRacesAClearSurvivesIt) {
   const Date before = Today();
   Slow(writer_->id(), Owner("k").id(), GetParam() * 20ms);
