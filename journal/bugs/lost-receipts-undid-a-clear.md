@@ -8,7 +8,7 @@ The model has no cells: there a clear's receipt follows from each key's, which i
 **Fix.** Each cell has the receipts of its own keys' namespaces and folders.
 Cells of an earlier release do not. They are still kept together by their address, and all end if any cell of their shard is lost.
 
-**Test.** `TheLossOfOneCellOfReceiptsUndoesNoClear`, which loses the first cell on one seed and the second on the other.
+**Test.** `TheLossOfOneCellOfReceiptsUndoesNoClear`, which loses the first cell on one seed and the second on the other. `AnEarlierReleasesReceiptsCountUnlessACellIsLost` has the earlier format.
 
 **Cost.** A folder whose keys lie in several cells is named in each. Those repeats do not count against the budget, and can at most double a holder's share of the ledger.
 

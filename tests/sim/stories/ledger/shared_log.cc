@@ -194,6 +194,29 @@ TEST_P(SharedLog, TheLossOfOneCellOfReceiptsUndoesNoClear) {
   EXPECT_EQ(sleeper->node->stats().replicas, 0);
 }
 
+// Such a cell may rest on another for its namespace's receipt. With the even seed, another has been lost.
+TEST_P(SharedLog, AnEarlierReleasesReceiptsCountUnlessACellIsLost) {
+  BeginWithAKnownSleeper();
+  const Version version = Latest("k").version;
+  const bool lost = GetParam() % 2 == 0;
+  EditLedger([&](LedgerService::Contents& contents) {
+    const std::string cell = ReceiptCells().at(0);
+    wire::Receipts stored;
+    ASSERT_TRUE(meta::ParseChecked({cell, contents.cells.at(cell)}, stored));
+    stored.clear_put_epochs(), stored.clear_put_times(), stored.clear_expires_ms();
+    contents.cells[cell] = *meta::CheckedCell(cell, stored).value;
+    wire::LogHead head;
+    ASSERT_TRUE(meta::ParseChecked({HeadCell("k"), contents.cells.at(HeadCell("k"))}, head));
+    if (lost) head.add_receipt_cells(head.receipt_cells(0) + 1);
+    contents.cells[HeadCell("k")] = *meta::CheckedCell(HeadCell("k"), head).value;
+  });
+  EXPECT_EQ(ReceiptCells().size(), lost ? 0U : 1U);
+  if (lost) return;
+  ChangeManyOtherKeys(*sim);
+  EXPECT_TRUE(ReturnsWith(version));
+  EXPECT_TRUE(sim->RunUntil([&] { return ReceiptCells().empty(); }, 10s));
+}
+
 TEST_P(SharedLog, RemovesOfOneKeyTakeNoMoreRoomThanOne) {
   Begin({.metas = 1, .shards = 1});
   sim->ledger().space.quota = 1000;
