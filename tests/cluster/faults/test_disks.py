@@ -321,7 +321,11 @@ def test_another_pools_disks_hold_up_no_drain(start_pool, disks):
         fill(cluster, pool, 100)
     cluster.terminate("node:0")
     other = with_disks(start_pool, disks, nodes=3, size="64MiB")
-    eventually(lambda: metric(other, "disk_held_drives") == 2)
+    with other.connect() as pool:  # Two reports, by which time the node has counted its drives.
+        pool.put("key", b"x", replicas=3, timeout=PATIENCE)
+        eventually(lambda: all(node["replicas"] == 1 for node in pool.status()["nodes"]))
+        pool.remove("key", timeout=PATIENCE)
+        eventually(lambda: all(node["replicas"] == 0 for node in pool.status()["nodes"]))
     drained = other.run("drain", other.processes["node:0"]["listen"], "--timeout", 10)
     promise(b"still holds" not in drained.stderr, "the empty node's drain counts those disks as replicas")
     assert drained.returncode == 0, drained.stderr
