@@ -190,6 +190,21 @@ def test_a_server_on_a_mistyped_ledger_founds_nothing(start_pool: StartPool, tmp
     assert_readable_again(cluster, objects)
 
 
+def test_a_server_that_sleeps_through_a_replacement_brings_no_old_object_back(start_pool: StartPool) -> None:
+    cluster = start_pool(nodes=1, replicas=1, metas=2)
+    fill(cluster, count=1)
+    with cluster.connect() as pool:
+        cluster.pause(META)  # The command waits until the other has given it up.
+        result = cluster.run("init", "--replace", f"--timeout={PATIENCE}", *cluster.ledger_flags())
+        assert result.returncode == DONE, result.stderr
+        cluster.resume(META)
+        with pytest.raises((rangewell.Miss, *TRANSIENT)):
+            pool.read("k0", timeout=1)
+        await_miss(pool, "k0")
+    await_puts(cluster, "k0")
+    assert_readable(cluster, {"k0": b"data"})
+
+
 def test_no_old_object_is_read_once_init_has_replaced_the_pool(start_pool: StartPool) -> None:
     cluster = start_pool(**ONE_OF_EACH)
     objects = fill(cluster, count=1)

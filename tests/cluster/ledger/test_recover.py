@@ -281,7 +281,8 @@ def test_a_roll_call_counts_only_on_the_operators_word(start_pool: StartPool) ->
     wipe(cluster)
     cluster.restart(META, NODE)
     eventually(lambda: b"24 replicas" in cluster.recover("--leases-only").stdout)
-    assert "no other nodes have served" in cluster.await_recovery()
+    plan = cluster.await_recovery()
+    assert "no other nodes have served" in plan and "even been up for a moment" in plan
     assert_readable(cluster, objects)
 
 

@@ -499,6 +499,7 @@ TEST_P(Unproved, AHistoryThatTheLogHasForgottenProvesNothing) {
   ExpectHeld(version);
   EXPECT_FALSE(Halted());
   if (forks) return ExpectStillRemoved();
+  KNOWN_ISSUE(Served(version));  // It has missed nothing, and yet needs an order.
   RecoverAndKeep();
   Until([&] { return Served(version); });
 }
