@@ -257,13 +257,15 @@ void DiskLabels::Watch(Drive& drive, Duration still) {
   if (!log.stalled() && hooks_.in_touch()) TakeBack(drive);
 }
 
+bool DiskLabels::MayBeTakenBack(const Held& held, const kept::Control& node) {
+  return AreOfOneGeneration(held.control, node) && !held.control.doubted();
+}
+
 // The pool has logged the changes since the drive's label, since that has held its checkpoints back.
 void DiskLabels::TakeBack(Drive& drive) {
   storage::DiskLog& log = *drive.log;
   kept::Control joined = hooks_.control();
-  if (!drive.held->listings.empty() &&
-      (!AreOfOneGeneration(drive.held->control, joined) || drive.held->control.doubted()))
-    return;
+  if (!drive.held->listings.empty() && !MayBeTakenBack(*drive.held, joined)) return;
   Held held = *std::exchange(drive.held, std::nullopt);
   if (held.listings.empty()) return log.EndReturn();
   spdlog::info("taking back the {} replicas that were held on {}", held.listings.size(), log.name());
@@ -344,6 +346,10 @@ void DiskLabels::ReportOldest() {
 void DiskLabels::Close(std::function<void(bool)> done) {
   on_recovered_ = nullptr;
   for (storage::DiskLog* log : logs_) log->Close();
+  for (const Drive& drive : drives_) {
+    if (drive.held && !drive.held->listings.empty() && MayBeTakenBack(*drive.held, hooks_.control()))
+      disk_.KeepHeld(*drive.log, EncodeLabelControl(drive.held->control), drive.held->listings);
+  }
   std::vector<storage::DiskLog*> awaited;
   std::ranges::copy_if(logs_, std::back_inserter(awaited), [](auto* log) { return !log->away(); });
   if (next_label_ != kNever) Write();

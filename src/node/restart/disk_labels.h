@@ -89,6 +89,7 @@ class DiskLabels {
   Drive& DriveOf(const storage::DiskLog* log) { return *std::ranges::find(drives_, log, &Drive::log); }
   void Tick();
   void Watch(Drive& drive, Duration still);
+  static bool MayBeTakenBack(const Held& held, const kept::Control& node);
   void TakeBack(Drive& drive);
   void CountHeld();
   kept::Control LabelFor(const storage::DiskLog& log, kept::Control control) const;

@@ -99,8 +99,10 @@ void Adopt(KeptReplica& kept, kept::Replica record, Store& store,
 
 void TellOfDrives(const kept::Header& header, Store::Disk& disk) {
   std::vector<storage::KeptLabel> labels;
-  for (const kept::Header::Label& label : header.labels())
-    labels.push_back({label.drive(), label.durable_run(), label.durable_number(), label.frame()});
+  for (const bool held : {false, true}) {
+    for (const kept::Header::Label& label : held ? header.held_labels() : header.labels())
+      labels.push_back({label.drive(), label.durable_run(), label.durable_number(), label.frame(), held});
+  }
   disk.ExpectLabels(std::move(labels));
   std::span members(header.disk_set_members().data(), header.disk_set_members().size());
   for (int i = 0; i < std::min(header.disk_versions_size(), header.disk_last_used_ns_size()); ++i) {

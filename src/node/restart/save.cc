@@ -70,7 +70,7 @@ Result<KeptMemory> SaveMemory(Store& store, storage::Arena& arena, const std::st
   if (store.disk() != nullptr) {
     store.disk()->tier().Stop();
     for (storage::KeptLabel& each : store.disk()->LabelsToKeep()) {
-      kept::Header::Label& label = *header.add_labels();
+      kept::Header::Label& label = each.held ? *header.add_held_labels() : *header.add_labels();
       label.set_drive(each.drive);
       label.set_durable_run(each.durable_run);
       label.set_durable_number(each.durable_number);

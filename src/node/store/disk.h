@@ -43,6 +43,9 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // Takes a drive's copies off the list, as failures, and adds them to `held`.
   void Withhold(const storage::DiskLog& log, std::vector<storage::Listing>& held);
   void Readmit(storage::DiskLog& log, std::vector<storage::Listing> held);
+  // The node is stopping, and the drive is still held. LabelsToKeep then has the label that it could not
+  // take.
+  void KeepHeld(const storage::DiskLog& log, std::string control, std::span<const storage::Listing> held);
   bool HasCopiesOn(const storage::DiskLog& log) const;
   // These two are for kept memory. The first comes before Recover, and the second once the drives have
   // stopped.
@@ -156,6 +159,7 @@ class Store::Disk final : private storage::DiskLog::Owner {
   std::map<Version, Time> failed_fetches_;     // For want of room.
   std::map<Version, Time> unclaimed_fetches_;  // No prefetch has found them in memory yet.
   std::vector<storage::KeptLabel> kept_labels_;
+  std::map<const storage::DiskLog*, storage::Label> held_labels_;  // Guarded by the store's lock.
   std::map<uint64_t, Kept> kept_;
   std::map<const storage::DiskLog*, storage::Scanned> late_scans_;  // Guarded by the store's lock too.
 };

@@ -40,7 +40,6 @@ void Store::Disk::Recover(const StampsIn& stamps_in, const std::function<void()>
       scanned();
     });
   }
-  kept_labels_ = {};
 }
 
 Stamp Store::Disk::StampOn(const DiskLog& log, const Replica& replica) const {
@@ -221,6 +220,13 @@ void Store::Disk::Readmit(DiskLog& log, std::vector<storage::Listing> held) {
   }
 }
 
+void Store::Disk::KeepHeld(const DiskLog& log, std::string control, std::span<const storage::Listing> held) {
+  storage::Label label{.control = std::move(control)};
+  for (const storage::Listing& listing : held) label.live.Add(listing.id);
+  std::lock_guard lock(store_.mutex_);
+  held_labels_[&log] = std::move(label);
+}
+
 bool Store::Disk::HasCopiesOn(const DiskLog& log) const {
   std::lock_guard lock(store_.mutex_);
   return tier_.OldestOn(&log) != nullptr;
@@ -229,7 +235,19 @@ bool Store::Disk::HasCopiesOn(const DiskLog& log) const {
 std::vector<storage::KeptLabel> Store::Disk::LabelsToKeep() {
   std::lock_guard lock(store_.mutex_);
   std::vector<storage::KeptLabel> labels;
-  for (const DiskLog* log : tier_.logs()) {
+  const std::vector<DiskLog*> logs = tier_.logs();
+  // A drive that has yet to be read may be the one that an earlier run kept a label for.
+  for (const storage::KeptLabel& unused : kept_labels_) {
+    if (std::ranges::any_of(logs, &DiskLog::recovering) &&
+        std::ranges::none_of(
+            logs, [&](const DiskLog* log) { return !log->recovering() && log->id() == unused.drive; }))
+      labels.emplace_back(unused).held = true;
+  }
+  for (const DiskLog* log : logs) {
+    if (const auto held = held_labels_.find(log); held != held_labels_.end()) {
+      if (auto label = log->HeldLabelToKeep(held->second)) labels.push_back(std::move(*label));
+      continue;
+    }
     // Its own label may name replicas that are held.
     if (log->segments_of_this_run() == 0 && tier_.OldestOn(log) == nullptr) continue;
     if (auto label = log->LabelToKeep(tier_.LiveOn(*log), tier_.UsedOn(*log)))

@@ -78,6 +78,7 @@ class DiskLog {
   void WriteLabel(const std::function<Label()>& make);
   // Once it has stopped. Its last label, with these objects, if it has been given one.
   std::optional<KeptLabel> LabelToKeep(LiveSet live, Ranks used) const;
+  std::optional<KeptLabel> HeldLabelToKeep(Label label) const;  // The same for one that is held.
   uint64_t labelled() const { return labelled_; }  // The number of the last that this run has made durable,
   uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
   bool has_unlabelled() const { return saves_labelled_ < saves_; }
@@ -125,6 +126,8 @@ class DiskLog {
 
  private:
   static constexpr int kHungAfter = 8;  // Calls of CountStill.
+
+  std::optional<KeptLabel> ToKeep(Label label, bool held) const;
 
   // An object from its first block until its last write has ended.
   struct Saving {

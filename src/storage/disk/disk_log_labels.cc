@@ -44,11 +44,20 @@ void DiskLog::WriteLabel(const std::function<Label()>& make) {
 }
 
 std::optional<KeptLabel> DiskLog::LabelToKeep(LiveSet live, Ranks used) const {
-  if (away() || last_asked_ == 0 || durable_.durable_number == 0) return std::nullopt;
-  const std::optional<BlockBuffer> frame = EncodeLabel(
-      geometry_, {.control = last_control_, .live = std::move(live), .run = run_, .used = std::move(used)});
-  if (!frame) return std::nullopt;
+  if (away() || last_asked_ == 0) return std::nullopt;
+  return ToKeep({.control = last_control_, .live = std::move(live), .used = std::move(used)}, /*held=*/false);
+}
+
+std::optional<KeptLabel> DiskLog::HeldLabelToKeep(Label label) const {
+  return ToKeep(std::move(label), /*held=*/true);
+}
+
+std::optional<KeptLabel> DiskLog::ToKeep(Label label, bool held) const {
+  label.run = run_;
+  const std::optional<BlockBuffer> frame = EncodeLabel(geometry_, label);
+  if (!frame || durable_.durable_number == 0) return std::nullopt;
   KeptLabel kept = durable_;
+  kept.held = held;
   kept.frame.assign(reinterpret_cast<const char*>(frame->bytes().data()), frame->bytes().size());
   return kept;
 }

@@ -61,7 +61,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
       own.control = std::move(label->control);
       own.live = std::move(label->live);
       own.used = std::move(label->used);
-      found_.kept = true;
+      found_.kept = !kept.held;
     }
   }
 

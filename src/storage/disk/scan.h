@@ -12,6 +12,7 @@ struct KeptLabel {
   uint64_t durable_run = 0;  // These two are of the last label that the drive was known to have.
   uint64_t durable_number = 0;
   std::string frame;
+  bool held = false;  // That run had not followed its pool for this drive, so the label must still be judged.
 };
 
 struct LabelPlace {

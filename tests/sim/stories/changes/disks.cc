@@ -1196,6 +1196,62 @@ TEST_P(Disks, ASilentOneIsHeldAndThenServedAgainButForWhatWasChanged) {
   ExpectServed(*holder);
 }
 
+class HeldDisks : public Disks {
+ protected:
+  // The drive fails when many of its objects have no label, and some of those lie in the segment being
+  // filled.
+  void BeginAndHold() {
+    BeginWithOneCopy(/*drives=*/1);
+    node::Store& store = holder->node->store();
+    while (store.disk_counters()->unlabelled < 25 || in_last_segment.empty()) {
+      ASSERT_LT(puts, 1000);
+      for (int i = 0; i < 10; ++i) Put("other " + std::to_string(puts++), /*replicas=*/1);
+      sim->RunFor(50ms);
+      in_last_segment = in_others = {};
+      for (const node::Holding& each : store.List()) {
+        const storage::DiskRef copy = store.Open(each.version, node::Store::kNoUse).on_disk;
+        if (!copy) continue;
+        const bool last = copy->fragments.back().sequence + 1 == copy->log.segments_begun();
+        (last ? in_last_segment : in_others).push_back(each);
+      }
+    }
+    holder->media[0].one_write_fails_in = 1;
+    Silence();
+    AwaitMissForSilence();
+  }
+
+  void RestartWithMemory(bool drive_is_sound) {
+    sim->StopToRestart(*holder);
+    Until([&] { return holder->paused(); });
+    if (drive_is_sound) EndSilence(), holder->media[0].one_write_fails_in = 0;
+    sim->Resume(*holder);
+    sim->RunFor(40s);
+  }
+
+  std::vector<node::Holding> in_last_segment, in_others;  // Those that are only on the drive.
+};
+
+INSTANTIATE_TEST_SUITE_P(, HeldDisks, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(HeldDisks, OneKeepsWhatItHadSavedSinceItsLastLabelThroughRestarts) {
+  BeginAndHold();
+  const node::Holding removed = in_others.at(in_others.at(0).version == version ? 1 : 0);
+  EXPECT_CODE(Remove(*KeyIn(kNamespace, removed.key)), kOk);
+  if (GetParam() > 2) RestartWithMemory(/*drive_is_sound=*/false);
+  RestartWithMemory(/*drive_is_sound=*/true);
+  ExpectServed(*holder);
+  for (const node::Holding& each : in_others)
+    EXPECT_EQ(holder->Holds(each.version), each.version != removed.version) << each.key;
+}
+
+TEST_P(HeldDisks, ButItStillLosesItsLastSegment) {
+  BeginAndHold();
+  RestartWithMemory(/*drive_is_sound=*/true);
+  ExpectServed(*holder);
+  KNOWN_ISSUE(
+      std::ranges::all_of(in_last_segment, [&](const auto& each) { return holder->Holds(each.version); }));
+}
+
 TEST_P(Disks, OneThatIsHeldIsAwaitedAfterItsNodeHasStopped) {
   BeginWithOneCopy(/*drives=*/1);
   Silence();

@@ -72,6 +72,21 @@ TEST_P(Resizing, ANewHolderThatDrainsAtOnceIsReplaced) {
   EXPECT_EQ(WithHolders(2), 1);
 }
 
+TEST_P(Resizing, OneWhoseCallerHasGoneStillEndsTheMovesThatItHadBegun) {
+  Begin({.nodes = 2, .node_memory = kMemory});
+  Fill("", 30, 2);
+  sim->AddNode(kMemory);
+  sim->AwaitServing();
+  Slow(sim->nodes()[1].id(), node().id(), 100ms);  // Each roll call takes that long.
+  sim->Resize(0, node(), kMiB, 50s, [](const auto&) {});
+  Until([&] { return node().node->stats().replicas < 28; });
+  Restart(Client(0));
+  const uint64_t replicas = node().node->stats().replicas;
+  sim->RunFor(10s);
+  EXPECT_EQ(WithHolders(0) + WithHolders(1), 0);
+  KNOWN_ISSUE(node().node->stats().replicas == replicas);
+}
+
 TEST_P(Resizing, MovesWithinItsOwnDomain) {
   Begin({.nodes = 2, .domains = 1, .replicas = 1, .node_memory = kMemory});
   Fill("", 30, 1);
