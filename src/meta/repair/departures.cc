@@ -6,6 +6,8 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kRetryAfter = 500ms;
+// A node refuses orders once its queue is full, and each would be sent again twice a second.
+constexpr size_t kMostQueuedOrders = 1024;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ void Departures::DropLeavers(Entry& entry) {
   for (const NodeInfo* node : Staying(entry)) order.add_sources(node->address());
   if (order.sources().empty()) return;
   for (Copy& leaver : entry.copies) {
-    if (!IsToLeave(leaver)) continue;
+    if (!IsToLeave(leaver) || services_.roster[leaver.node].queued_orders >= kMostQueuedOrders) continue;
     leaver.vacating = true;
     catalog_.Order(leaver.node, order, [this, node = leaver.node](Entry* moved, wire::Response* response) {
       Copy* copy = moved != nullptr ? moved->CopyOn(node) : nullptr;
