@@ -47,6 +47,13 @@ Each long slab must now be emptied, where any could stay before. So one that has
 
 It shrank with the arena, and the next put evicted the excess. It now shrinks only as far as the records leave it free, so a resize that is given up halfway is safe too. The shrink is over once it has followed, by a loan or by moves.
 
+The first version of all this had two bugs of its own, which a tester found within half an hour. Both came from leaving loans and records out of the one way.
+
+| The bug | The rule now | The test |
+| --- | --- | --- |
+| A put of 20 MiB ended 4 pins on a node of 128 MiB with 48 pinned, since half of it was lent for small objects' records | Lent slabs count as within reach. A put has loans repaid before it looks at pins | `AndNeverForMemoryThatIsOnlyLent` |
+| For another namespace's attributes, a shrink dropped 262 of 300 large objects, and ended nearly empty | For the allowance it chooses its victims as a put does, and counts their records | `LargeObjectsDoNotPayForAnotherNamespacesAttributes` |
+
 ## When "no room" counts
 
 The owners answer by their last figures of each node, which may be 4 s old.

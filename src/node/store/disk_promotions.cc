@@ -76,7 +76,7 @@ void Store::Disk::FetchNext(Promotions& promotions) {
 bool Store::Disk::CouldDemoteFor(const DiskCopy& copy, size_t page_count) const {
   std::lock_guard lock(store_.mutex_);
   size_t pages = store_.arena_->free_pages() + store_.spares().leaving_pages() +
-                 (tier_.outgoing() - tier_.declined()).pages;
+                 (tier_.outgoing() - tier_.declined()).pages + RoomForCopies().pages_to_come;
   int passed = 0;
   store_.back_in_memory_.Oldest(MarkOf(copy.version), [&](const Replica& replica) {
     ++passed;
@@ -97,8 +97,9 @@ Keeping::Outcome Store::Disk::TakePagesToPromote(const DiskCopy& copy, PageRuns&
   const auto demote_one = [&](bool for_pages) {
     ObjectRef demoted;  // Freed after the lock is released.
     std::lock_guard lock(store_.mutex_);
-    Replica* saved = !for_pages || tier_.saved().pages > PagesKeptForPuts() / 2 ? NextSaved() : nullptr;
-    awaited.saves = saved == nullptr && tier_.MoreWillBeSaved();
+    Replica* saved =
+        pinned || !for_pages || tier_.saved().pages > PagesKeptForPuts() / 2 ? NextSaved() : nullptr;
+    awaited.saves = saved == nullptr && (tier_.MoreWillBeSaved() || SaveNextForCopies());
     // If the drives are full, one that was promoted earlier makes way.
     if (saved == nullptr && !awaited.saves) saved = OldestBackInMemory(MarkOf(copy.version));
     if (saved != nullptr) demoted = store_.quotas().Yield(*saved);

@@ -4,7 +4,6 @@
 
 #include "node/store/disk.h"
 #include "node/store/pinning.h"
-#include "node/store/room_maker.h"
 
 namespace rangewell::node {
 namespace {
@@ -18,6 +17,9 @@ constexpr size_t kNamedAtLeastOneIn = 16;
 constexpr Duration kOwnersHearWithin = 5s;
 
 using Beside = storage::MemoryTier::Beside;
+using Lacking = Store::RoomMaker::Lacking;
+
+const Arrival kForShrink{{}, Arrival::kRepair};
 
 auto BySlab(const std::vector<Arena::Staying>& staying) {
   return [&staying](size_t slab, size_t) { return staying[slab]; };
@@ -111,6 +113,11 @@ Status Store::Resizer::CheckPins(uint64_t memory) {
 }
 
 uint64_t Store::Resizer::CutSlab(size_t wanted, Evicted* evicted, io::Descriptor& given_back) {
+  // Otherwise replicas would leave for a loan that they no longer need, or that the new size has no room for.
+  if (std::lock_guard lock(mutex_);
+      arena_->lent_bytes() > wanted * arena_->page_size() / Arena::kMaxLentOneIn ||
+      allowance_.CanRepay(0, store_.memory_.lingering_overhead()))
+    allowance_.TurnLoanIntoExcess();
   const size_t lacking = arena_->page_count() - wanted, slab = arena_->longest_slab();
   const size_t left_free = evicted != nullptr ? 0 : wanted / kLeftFreeOneIn;
   const auto short_of = [&](size_t pages) { return pages - std::min(pages, arena_->free_pages()); };
@@ -128,7 +135,8 @@ uint64_t Store::Resizer::CutSlab(size_t wanted, Evicted* evicted, io::Descriptor
   const auto give_up = [&] {
     lacks_room = slabs_to_empty().empty();  // Or else relays that are being read are in the way.
     if (!lacks_room && relays_.GiveWay()) hooks_.on_preempted();
-    if (lacks_room && evicted != nullptr) EvictToShrink(std::max<size_t>(short_of(slab), 1), *evicted);
+    if (lacks_room && evicted != nullptr)
+      EvictToShrink(Lacking::kPages, std::max<size_t>(short_of(slab), 1), *evicted);
     return false;  // The next step goes on.
   };
   RoomMaker::InTheWay reads;
@@ -161,12 +169,12 @@ uint64_t Store::Resizer::CutAllowance(Evicted* evicted, io::Descriptor& given_ba
   };
   size_t to_leave = 0;
   const auto give_up = [&] {
-    if (std::lock_guard lock(mutex_); allowance_.used() > 0) {
-      const double share = static_cast<double>(allowance_.excess()) / static_cast<double>(allowance_.used());
-      to_leave = static_cast<size_t>(share * static_cast<double>(store_.published_pages_));
-    }
-    to_leave = std::max<size_t>(to_leave, 1);
-    if (evicted != nullptr) EvictToShrink(to_leave, *evicted);
+    std::unique_lock lock(mutex_);
+    const size_t excess = allowance_.excess();
+    const double share = static_cast<double>(excess) / static_cast<double>(allowance_.used() + 1);
+    to_leave = 1 + static_cast<size_t>(share * static_cast<double>(store_.published_pages_));
+    lock.unlock();
+    if (evicted != nullptr) EvictToShrink(Lacking::kAllowance, excess, *evicted);
     return false;
   };
   store_.room_maker().MakeRoom({.take = borrow,
@@ -184,43 +192,65 @@ void Store::Resizer::NoteNamedToMove(std::span<const Version> versions) {
   }
 }
 
+bool Store::Resizer::AwaitsDrive() {
+  return disk_->tier().MoreWillBeSaved() || disk_->tier().FreeBytesOnceRested(hooks_.now()) > 0;
+}
+
 // What a drive has, or has free room for, goes first. Null also while that is being saved.
-Replica* Store::Resizer::NextToEvict() {
-  const Arrival cause{{}, Arrival::kRepair};
-  if (!disk_) return store_.room_maker().ChooseVictim({}, cause).replica;
+Replica* Store::Resizer::NextForPages() {
+  if (!disk_) return store_.room_maker().ChooseVictim({}, kForShrink).replica;
   if (Replica* saved = disk_->NextSaved()) return saved;
-  storage::DiskTier& tier = disk_->tier();
-  if (tier.MoreWillBeSaved() || tier.FreeBytesOnceRested(hooks_.now()) > 0 || disk_->SaveNextForCopies())
-    return nullptr;
+  if (AwaitsDrive() || disk_->SaveNextForCopies()) return nullptr;
+  const storage::DiskTier& tier = disk_->tier();
   for (const uint64_t mark : namespaces_.LargestFirst()) {
     if (Replica* saved = disk_->OldestBackInMemory(mark)) return saved;
   }
   using Among = storage::DiskTier::Among;
   const auto must_stay = std::bind_front(&Store::MustStay, &store_);
   Replica* next = tier.NextToLeave(Among::kAllButSaving, must_stay);
-  if (next == nullptr) next = store_.room_maker().ChooseVictim({}, cause).replica;
+  if (next == nullptr) next = store_.room_maker().ChooseVictim({}, kForShrink).replica;
   return next != nullptr ? next : tier.NextToLeave(Among::kSaving, must_stay);
 }
 
-void Store::Resizer::EvictToShrink(size_t pages, Evicted& report) {
+// As for a put, large objects do not pay for another namespace's records.
+Replica* Store::Resizer::NextForAllowance() {
+  for (const uint64_t mark : allowance_.FurthestOverFirst()) {
+    Replica* next =
+        disk_ ? disk_->tier().OldestOutgoing(mark, std::bind_front(&Store::MustStay, &store_)) : nullptr;
+    if (next == nullptr) {
+      const auto [chosen, unfinished] = store_.room_maker().ChooseVictim(mark, kForShrink);
+      if (unfinished) return nullptr;
+      next = chosen;
+    }
+    if (next == nullptr) continue;
+    if (!disk_ || disk_->tier().Open(*next) || !storage::EvictionPolicy::Is(*next, Kind::kSavable))
+      return next;
+    disk_->SaveIfThereIsRoom(*next);
+    return AwaitsDrive() ? nullptr : next;
+  }
+  return nullptr;
+}
+
+void Store::Resizer::EvictToShrink(Lacking lacking, size_t amount, Evicted& report) {
+  const bool for_pages = lacking == Lacking::kPages;
   // The pages that are free are of no use yet.
   if (disk_)
-    disk_->SaveAhead({{}, Arrival::kRepair}, pages + arena_->free_pages() / 2,
+    disk_->SaveAhead(kForShrink, for_pages ? amount + arena_->free_pages() / 2 : 0,
                      storage::DiskTier::Saving::kForCopy);
-  for (size_t left = kReplicasPerLock; left > 0 && pages > 0; --left) {
+  for (size_t left = kReplicasPerLock; left > 0 && amount > 0; --left) {
     ObjectRef victim;  // Freed after the lock is released.
     std::lock_guard lock(mutex_);
-    Replica* next = NextToEvict();
+    Replica* next = for_pages ? NextForPages() : NextForAllowance();
     if (next == nullptr) break;
     // Room may have been made for this very shrink, as by a clear, and the owners refused by older figures.
     const bool saved = disk_ && disk_->tier().Open(*next);
     if (!saved && hooks_.now() < owners_know_at_) break;
     report.met_unnamed = !next->named_to_move || (!saved && passes_began_ < owners_know_at_);
     if (report.met_unnamed) break;
-    ResizeReport::Amount& amount = saved ? report.left_on_disk : report.evicted;
-    ++amount.replicas;
-    amount.bytes += next->size;
-    pages -= std::clamp<size_t>(next->pages, 1, pages);
+    ResizeReport::Amount& fate = saved ? report.left_on_disk : report.evicted;
+    ++fate.replicas;
+    fate.bytes += next->size;
+    amount -= std::clamp<size_t>(for_pages ? next->pages : next->overhead, 1, amount);
     victim = store_.DemoteOrLose(*next, {});
   }
 }

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "node/store.h"
+#include "node/store/room_maker.h"
 
 namespace rangewell::node {
 
@@ -39,8 +40,12 @@ class Store::Resizer {
   void FollowArena(bool evicts);
   uint64_t CutSlab(size_t wanted, Evicted* evicted, io::Descriptor& given_back);
   uint64_t CutAllowance(Evicted* evicted, io::Descriptor& given_back);
-  void EvictToShrink(size_t pages, Evicted& report);
-  Replica* NextToEvict();
+  // It lacks that many pages, or bytes of the allowance.
+  void EvictToShrink(RoomMaker::Lacking lacking, size_t amount, Evicted& report);
+  // These are called with the store's lock held.
+  bool AwaitsDrive();
+  Replica* NextForPages();
+  Replica* NextForAllowance();
 
   // The store, and what this uses of it.
   Store& store_;

@@ -75,11 +75,13 @@ bool Store::RoomMaker::RoomIsComing() const {
   return store_.spares().leaving_overhead() > 0;
 }
 
+// What is lent comes back once the replicas that may go have gone.
 bool Store::RoomMaker::WouldFitBeside(Beside beside, std::string_view name_space, size_t page_count) const {
   std::lock_guard lock(mutex_);
   const std::vector<Arena::Staying> staying = memory_.Staying(beside);
-  return arena_->PagesWithinReach(name_space, [&](size_t slab, size_t) { return staying[slab]; }) >=
-         page_count;
+  const size_t pages =
+      arena_->PagesWithinReach(name_space, [&](size_t slab, size_t) { return staying[slab]; });
+  return pages + arena_->lent_bytes() / arena_->page_size() >= page_count;
 }
 
 // It takes no turn, since readers wait for it.
@@ -178,8 +180,11 @@ bool Store::RoomMaker::GiveUpForPut(const Arrival& arrival, const StoredObject& 
     return false;
   }
   if (GiveUpOne(arrival, Lacking::kPages, awaited, awaited.may_await_keepers)) return true;
-  if (awaited.saves || store_.resizer().IsShrinking() ||
-      WouldFitBeside(Beside::kPinsAndViews, object.name_space(), object.page_count() + page_count))
+  if (awaited.saves || store_.resizer().IsShrinking()) return false;
+  const size_t lent = arena_->lent_bytes();
+  SettleLoans();
+  if (arena_->lent_bytes() < lent) return true;
+  if (WouldFitBeside(Beside::kPinsAndViews, object.name_space(), object.page_count() + page_count))
     return false;
   std::lock_guard lock(mutex_);
   return store_.pinning().BreakOne();

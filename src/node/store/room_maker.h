@@ -49,6 +49,7 @@ class Store::RoomMaker {
   using Beside = storage::MemoryTier::Beside;
   bool WouldFitBeside(Beside beside, std::string_view name_space, size_t page_count) const;
 
+  enum class Lacking { kPages, kAllowance };
   using InTheWay = storage::MemoryTier::InTheWay;
   struct Claim {
     absl::FunctionRef<bool()> take;
@@ -72,8 +73,6 @@ class Store::RoomMaker {
   uint64_t moved_bytes() const { return moved_bytes_; }
 
  private:
-  enum class Lacking { kPages, kAllowance };
-
   // These take the store's lock themselves. See room_maker.cc,
   bool CouldFit(size_t page_count) const;
   bool PutCouldSucceed(std::string_view name_space, size_t page_count) const;

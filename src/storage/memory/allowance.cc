@@ -40,6 +40,12 @@ size_t Allowance::excess() const {
   return base_ - std::min(base_, BaseFor(arena_->page_count() * arena_->page_size()));
 }
 
+void Allowance::TurnLoanIntoExcess() {
+  base_ += arena_->lent_bytes();
+  arena_->ReclaimSlab();
+  base_ -= arena_->lent_bytes();
+}
+
 size_t Allowance::OverheadOf(std::string_view key, size_t tables) {
   return sizeof(Replica) + key.size() + kBytesBesideRecord + tables;
 }

@@ -32,7 +32,8 @@ class Allowance {
   explicit Allowance(std::shared_ptr<Arena> arena);
   // The arena has been resized. The allowance shrinks with it only as far as `kept_free` stays unused.
   void FollowArena(size_t kept_free);
-  size_t excess() const;  // What it has yet to shrink by.
+  size_t excess() const;      // What it has yet to shrink by.
+  void TurnLoanIntoExcess();  // The arena gets one slab back, to cut it, and the limit stays as it is.
 
   size_t limit() const { return granted() - std::min(holes_, arena_->lent_bytes()); }
   size_t used() const { return used_; }

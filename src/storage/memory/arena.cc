@@ -20,8 +20,7 @@ namespace {
 constexpr size_t kSlabsPerAudience = 8;
 constexpr size_t kMinAudiences = 2;
 constexpr size_t kBlocksInLargeObject = 4;  // From this size on, objects take only whole blocks.
-constexpr size_t kMaxLentOneIn = 2;
-constexpr size_t kMaxGrowth = 8;  // It reserves address space for so many times its first size.
+constexpr size_t kMaxGrowth = 8;            // It reserves address space for so many times its first size.
 
 // A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
 // kept apart, memory passes between them a slab at a time. Elsewhere it does so once: see BeginLoanToKernel.

@@ -93,6 +93,7 @@ class Arena {
   size_t PagesWithinReach(std::string_view name_space, WhatStays what_stays) const;
 
   // An empty slab can be put out of use, so that the node may spend its memory on something else.
+  static constexpr size_t kMaxLentOneIn = 2;
   size_t LendableBytes(size_t pages_to_keep) const;
   io::Descriptor LendSlab();  // If one is empty. Closing the result frees its memory.
   void ReclaimSlab();         // One must be lent.

@@ -109,6 +109,16 @@ TEST_F(MakingRoom, APinEndsOnlyForAPutThatCannotFitBesideIt) {
   EXPECT_EQ(stats().broken_pins, kSlab / kSize);
 }
 
+TEST_F(MakingRoom, AndNeverForMemoryThatIsOnlyLent) {
+  Start(64 * kMiB);
+  for (int i = 0; i < 24; ++i) Pin(Put(kMiB, "pinning"), 1h);
+  attributes_.resize(900);
+  while (stats().evictions == 0) Put(10);
+  ASSERT_EQ(arena_->lent_bytes(), 32 * kMiB);
+  EXPECT_TRUE(Write("space", 12 * kMiB));
+  EXPECT_EQ(stats().broken_pins, 0U);
+}
+
 TEST_F(MakingRoom, EachOfManyTenantsFetchesFromADrive) {
   StartWithSecret(128 * kMiB);
   AddDrive(256 * kMiB);
@@ -185,6 +195,15 @@ TEST_F(MakingRoom, ASlowDriveHoldsUpNoFetchFromAnotherAndAbandonedOnesAreDropped
   now_ += 3s;
   slow->Run();
   EXPECT_EQ(stats().promotions, 2U);
+}
+
+TEST_F(MakingRoom, ALargeFetchWaitsForThousandsOfSmallReplicasToBeSaved) {
+  Start(128 * kMiB);
+  AddDrive(256 * kMiB);
+  const Version large = Put(31 * kMiB);
+  while (store_->Peek(large) || stats().demotions < 4500) Put(8 * kKiB);
+  EXPECT_EQ(Prefetch(large), Keeping::kDone);
+  EXPECT_EQ(stats().evictions, 0U);
 }
 
 TEST_F(MakingRoom, AFetchThatCannotFitSendsNothingBackToTheDrive) {

@@ -106,7 +106,22 @@ TEST_F(Shrinking, TheNextPutEvictsNothingForRecordsThatCouldBorrowMemory) {
   EXPECT_GT(arena_->lent_bytes(), 0U);
 }
 
-TEST_F(Shrinking, NorForAttributesWhichCannot) {
+TEST_F(Shrinking, RecordsThatHaveBorrowedMoreThanItsNewSizeLeaveOnlyAsFarAsTheyMust) {
+  attributes_.resize(900);
+  const auto fill = [&](uint64_t memory) {
+    Start(memory);
+    while (stats().evictions == 0) Put(10);
+    return stats().replicas;
+  };
+  const uint64_t in_a_new_node = fill(32 * kMiB);
+  fill(128 * kMiB);
+  ASSERT_GE(arena_->lent_bytes(), 32 * kMiB);
+  ASSERT_TRUE(ShrinkByEvicting(32 * kMiB));
+  EXPECT_GT(stats().replicas, in_a_new_node * 9 / 10);
+  EXPECT_LE(arena_->lent_bytes(), 16 * kMiB);
+}
+
+TEST_F(Shrinking, TheNextPutEvictsNothingForAttributesWhichCannotBorrow) {
   Start(512 * kMiB);
   attributes_.resize(64 * kKiB);
   for (int i = 0; i < 700; ++i) Put(4 * kKiB);
@@ -115,7 +130,23 @@ TEST_F(Shrinking, NorForAttributesWhichCannot) {
   EXPECT_EQ(stats().evictions, 0U);
 }
 
-TEST_F(Shrinking, NorAfterOneThatWasGivenUpHalfway) {
+TEST_F(Shrinking, LargeObjectsDoNotPayForAnotherNamespacesAttributes) {
+  for (const bool has_drive : {false, true}) {
+    Start(512 * kMiB);
+    if (has_drive) AddDrive(64 * kMiB);
+    attributes_.clear();
+    std::vector<Version> large;
+    while (large.size() < 160) large.push_back(Put(kSize, "large"));
+    attributes_.resize(64 * kKiB);
+    for (int i = 0; i < 700; ++i) Put(4 * kKiB);
+    ASSERT_TRUE(ShrinkByEvicting(64 * kMiB));
+    EXPECT_TRUE(
+        std::ranges::all_of(large, [&](const Version& version) { return store_->Peek(version) != nullptr; }));
+    EXPECT_NEAR(stats().evictions, 175, 10);
+  }
+}
+
+TEST_F(Shrinking, APutEvictsNothingAfterOneThatWasGivenUpHalfway) {
   Start(512 * kMiB);
   attributes_.resize(64 * kKiB);
   for (int i = 0; i < 700; ++i) Put(4 * kKiB);
