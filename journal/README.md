@@ -39,6 +39,9 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 
 | Storing | |
 | --- | --- |
+| [making-room.md](making-room.md) | One way to make room, for puts, copies, fetches, relays and shrinks |
+| [lapsed-runs.md](lapsed-runs.md) | A node that has left the roster is judged by its receipts |
+| [erasing-late-saves.md](erasing-late-saves.md) | A clear also ends the saves that are still on their way |
 | [ledger.md](ledger.md) | etcd and SQLite behind two calls |
 | [ledger-identity.md](ledger-identity.md) | Telling a ledger from its copy, and from its restored self |
 | [founding-and-recovering.md](founding-and-recovering.md) | Where a pool keeps its id, a SQLite file that is never mended, and the chart that founds once |
@@ -84,6 +87,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 
 | Proof | |
 | --- | --- |
+| [testers/](testers/) | Independent testers' scripts, checkers and reports. All were models |
+| [review-of-changed-tests-and-promises.md](review-of-changed-tests-and-promises.md) | A reader's verdict on each test and promise that changed after `9042ab2a` |
 | [simulator.md](simulator.md) | The simulator, the bugs that it found, and the planted ones |
 | [real-process-tests-on-the-new-metadata.md](real-process-tests-on-the-new-metadata.md) | Which tests on real processes changed when records went, and why |
 | [chaos.md](chaos.md) | Real processes under faults |
@@ -134,6 +139,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 
 | Measuring | |
 | --- | --- |
+| [costs-of-the-fixes-since-9042ab2a.md](costs-of-the-fixes-since-9042ab2a.md) | Reads and puts cost the same, and a remove five times as much |
 | [baseline.md](baseline.md) | What later versions are compared with |
 | [outcome.md](outcome.md) | Each target since `af5ea743` beside its figure, what each change gained, and what is still broken |
 | [outcome-of-the-bug-fixes.md](outcome-of-the-bug-fixes.md) | A verdict on each known bug, seed and lead of `217af9ec` |
@@ -208,10 +214,13 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [abandoned-clear-removes-later-puts.md](bugs/abandoned-clear-removes-later-puts.md): A clear that was cancelled removed later puts
 - [aborted-put-gives-up.md](bugs/aborted-put-gives-up.md): A put that was aborted unheard gives up before its deadline
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
+- [absent-runs-shut-out-sleepers.md](bugs/absent-runs-shut-out-sleepers.md): Over 1,024 absent runs shut out nodes that were only paused
 - [acknowledgement-skipped.md](bugs/acknowledgement-skipped.md): A node that waited for room left bytes unacknowledged
 - [added-drive-awaited.md](bugs/added-drive-awaited.md): A drive that is added at an upgrade makes the pool await another (open)
+- [another-pools-disk-holds-up-a-drain.md](bugs/another-pools-disk-holds-up-a-drain.md): A node with another pool's disk cannot finish a drain
 - [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
+- [attributes-beside-a-loan.md](bugs/attributes-beside-a-loan.md): large attributes after tiny objects took a node past its limit
 - [attributes-emptied-a-pool.md](bugs/attributes-emptied-a-pool.md): One tenant's attributes emptied a pool
 - [attributes-never-reached-the-disk.md](bugs/attributes-never-reached-the-disk.md): Objects with attributes were evicted beside an empty drive
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
@@ -220,16 +229,20 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [bad-block-in-a-move.md](bugs/bad-block-in-a-move.md): One unreadable block in a move cost hundreds of objects
 - [bad-block-rests-a-drive.md](bugs/bad-block-rests-a-drive.md): One bad block stopped all writes to a drive
 - [bad-drive-kept-its-node-down.md](bugs/bad-drive-kept-its-node-down.md): One stalled or rotten drive kept its node from starting
+- [beam-search-ignored-wishes.md](bugs/beam-search-ignored-wishes.md): Beam search and scoring ignored a request's wishes
 - [beside-lmcache.md](bugs/beside-lmcache.md): With Rangewell's connector and LMCache's together, ordinary requests ended vLLM
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [buffers-taken-for-records.md](bugs/buffers-taken-for-records.md): A node with a disk kept the memory that it had set aside for tiny objects
 - [busy-relay-cost-last-copies.md](bugs/busy-relay-cost-last-copies.md): A relay that was being read made puts evict last copies
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
+- [c-call-in-an-exit-handler-damaged-the-heap.md](bugs/c-call-in-an-exit-handler-damaged-the-heap.md): A C call in an exit handler wrote into the program's heap
 - [call-in-an-exit-handler-hangs.md](bugs/call-in-an-exit-handler-hangs.md): A plug-in's call in an exit handler never returns
 - [cancelled-call-held-up-the-exit.md](bugs/cancelled-call-held-up-the-exit.md): A cancelled asyncio call held up `asyncio.run` until its timeout
 - [cancelled-change-went-on.md](bugs/cancelled-change-went-on.md): A cancelled remove, drain or quota went on, and undid later changes
+- [cancels-signals-and-exits-in-callbacks.md](bugs/cancels-signals-and-exits-in-callbacks.md): A cancelled thread, an awaited signal and an exit in a callback
 - [change-waited-for-ever-for-a-witness.md](bugs/change-waited-for-ever-for-a-witness.md): A change waited for ever for a witness
 - [chart-ignores-meta-replicas.md](bugs/chart-ignores-meta-replicas.md): The chart ignores `meta.replicas`
+- [charts-recover-command-was-denied.md](bugs/charts-recover-command-was-denied.md): The chart's `recover` command was denied with the manual's own Secret
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
 - [clear-counts-too-few.md](bugs/clear-counts-too-few.md): A clear's count is short after a handover, though no server failed
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
@@ -239,10 +252,12 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
 - [clone-before-the-logs.md](bugs/clone-before-the-logs.md): A clone that reached a restarted meta server first revived removed objects
 - [clone-hides-its-original.md](bugs/clone-hides-its-original.md): A drive that was once cloned is not awaited when it is left out
+- [clones-closed-a-view.md](bugs/clones-closed-a-view.md): A removed object was read beyond a partition, once clones answered at a quarter of the addresses
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
 - [close-was-bad-input.md](bugs/close-was-bad-input.md): Closing a pool ended a call in flight with `ValueError`
 - [closed-connection-ended-a-live-read.md](bugs/closed-connection-ended-a-live-read.md): A slow read lost its object when it changed connections
 - [closed-view-was-not-logged.md](bugs/closed-view-was-not-logged.md): Changes waited for the dead after fewer deaths than the table says
+- [coded-loads-waited-for-a-paused-node.md](bugs/coded-loads-waited-for-a-paused-node.md): Coded loads waited 100 ms for each object on a paused local node
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
 - [commit-ahead-of-its-tombstone.md](bugs/commit-ahead-of-its-tombstone.md): A replica could be committed before its put's tombstone was in the ledger
 - [configuration-code-sent-by-value.md](bugs/configuration-code-sent-by-value.md): An edit to the code of a model's configuration left its identity as it was
@@ -251,9 +266,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored
 - [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
 - [crash-loop-kept-a-dead-node.md](bugs/crash-loop-kept-a-dead-node.md): While a meta server kept crashing, a dead node was never given up
+- [crash-loop-slowed-puts-for-good.md](bugs/crash-loop-slowed-puts-for-good.md): After a crash loop, each put cost 5 to 20 times as much
 - [credit-passed-for-silence.md](bugs/credit-passed-for-silence.md): Puts that had waited for credit were slow to leave a paused node
 - [ctypes-array-crashes-the-client.md](bugs/ctypes-array-crashes-the-client.md): Ranges in a ctypes array crashed the client
 - [cut-between-racks.md](bugs/cut-between-racks.md): A cut between two racks made misses of objects that a meta server still heard of
+- [cut-link-shed-hot-objects.md](bugs/cut-link-shed-hot-objects.md): A short cut of one link cost hot objects their second replica
 - [damage-forgotten-among-removes.md](bugs/damage-forgotten-among-removes.md): A damaged replica was not rebuilt if many removes and a takeover came first
 - [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
 - [damaged-cluster-file.md](bugs/damaged-cluster-file.md): A damaged `cluster.json` made `connect()` raise `JSONDecodeError`
@@ -289,6 +306,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drain-filled-the-disk-records.md](bugs/drain-filled-the-disk-records.md): A drain evicted thousands from a drive that was five sixths empty
 - [drain-forgot-a-left-out-drive.md](bugs/drain-forgot-a-left-out-drive.md): A drain said "empty" while one of its node's drives was left out
 - [drain-gave-up-on-a-resting-drive.md](bugs/drain-gave-up-on-a-resting-drive.md): A drain gave up while another node's drive rested
+- [drain-held-up-pins.md](bugs/drain-held-up-pins.md): A drain held up pins, prefetches and explains
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-overwrote-a-full-drive.md](bugs/drain-overwrote-a-full-drive.md): A drain overwrote a full drive beside an empty one
@@ -297,14 +315,18 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drive-held-too-soon-at-a-start.md](bugs/drive-held-too-soon-at-a-start.md): A drive that failed for a moment at a start gave false misses
 - [drive-left-out-at-the-upgrade.md](bugs/drive-left-out-at-the-upgrade.md): A drive that is missing at its node's upgrade is emptied
 - [earlier-pool-restored.md](bugs/earlier-pool-restored.md): A backup of an earlier pool brought removed objects back
+- [earlier-release-takes-the-pool-over.md](bugs/earlier-release-takes-the-pool-over.md): A meta server that missed an upgrade took the pool over
 - [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
 - [empty-ledger-took-kept-memory.md](bugs/empty-ledger-took-kept-memory.md): A server on an empty ledger made nodes drop their kept memory
 - [empty-nodes-outvoted-a-survivor.md](bugs/empty-nodes-outvoted-a-survivor.md): Empty nodes began a new pool, which shut the survivor out
 - [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link
 - [end-of-a-read-went-astray.md](bugs/end-of-a-read-went-astray.md): Three faults in telling a node that a read has ended
+- [ended-pins-left-two-last-copies.md](bugs/ended-pins-left-two-last-copies.md): An ended pin left two last copies, and got a resize refused
 - [engine-test-timed-out.md](bugs/engine-test-timed-out.md): An engine's test timed out in CI
 - [engine-tests-reused-a-closing-connection.md](bugs/engine-tests-reused-a-closing-connection.md): An engine's test failed by chance with "connection reset"
 - [epoch-used-again-after-a-wipe.md](bugs/epoch-used-again-after-a-wipe.md): A wipe brought an epoch back, and a remove was undone
+- [erased-state-came-back.md](bugs/erased-state-came-back.md): An erased user's state was saved again, or loaded
+- [etcd-3-5-over-tls.md](bugs/etcd-3-5-over-tls.md): etcd 3.5.0 to 3.5.7 could not be reached over TLS
 - [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
 - [evicted-and-called-lost.md](bugs/evicted-and-called-lost.md): A miss blamed a node that had evicted the object
 - [evicted-during-its-commit.md](bugs/evicted-during-its-commit.md): A put whose replicas were evicted during its commit failed in a healthy pool
@@ -328,6 +350,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [failure-taken-for-eviction.md](bugs/failure-taken-for-eviction.md): A lost replica was taken for an evicted one, and never rebuilt
 - [failures-taken-for-evictions.md](bugs/failures-taken-for-evictions.md): Three ways in which a lost replica was not made again
 - [false-miss-as-an-unlisted-node-restarts.md](bugs/false-miss-as-an-unlisted-node-restarts.md): A false miss as a node that only another server heard starts from its disk
+- [fetches-from-drives.md](bugs/fetches-from-drives.md): Prefetches spun or displaced each other, and pins from drives were lost
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
 - [first-gpu-call-late.md](bugs/first-gpu-call-late.md): The first call for a GPU ended 170 ms late
 - [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss
@@ -343,9 +366,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [forget-emptied-a-sleeper.md](bugs/forget-emptied-a-sleeper.md): A lost `forget` cost a node that had fallen asleep earlier its objects
 - [forget-in-a-full-ledger.md](bugs/forget-in-a-full-ledger.md): `forget` emptied a held disk if the new ledger was full
 - [forgetting-another-node-costs-a-drive.md](bugs/forgetting-another-node-costs-a-drive.md): Forgetting another node, and then a wipe or restore, costs a left-out drive its objects
+- [forgotten-history-was-believed.md](bugs/forgotten-history-was-believed.md): A history that the view log had forgotten passed for its own
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
 - [forgotten-node-after-a-wipe.md](bugs/forgotten-node-after-a-wipe.md): What a tester found after wiping the ledger
 - [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
+- [four-small-outages.md](bugs/four-small-outages.md): vanished writers, reused addresses, the guard in a container, and congestion control
 - [fresh-copy-is-shed.md](bugs/fresh-copy-is-shed.md): A fresh copy of an object in use is shed
 - [front-ends-hashes.md](bugs/front-ends-hashes.md): A front end's hashes kept a client's name for an image
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
@@ -386,7 +411,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [identity-left-out-files.md](bugs/identity-left-out-files.md): An engine's identity left out files that its state depends on
 - [identity-left-out-remote-code.md](bugs/identity-left-out-remote-code.md): An engine's identity left out code from another repository
 - [idle-client-loses-the-pool.md](bugs/idle-client-loses-the-pool.md): An idle client lost the pool when the only meta server that it knew left
+- [idle-connections-locked-engines-out.md](bugs/idle-connections-locked-engines-out.md): idle connections filled a token's share of a node
 - [image-uuid-crossed-engines.md](bugs/image-uuid-crossed-engines.md): One user got another's answer by reusing an image's uuid on another engine
+- [index-did-not-last.md](bugs/index-did-not-last.md): The index of checkpoints did not last as long as its state
 - [init-skips-the-wait.md](bugs/init-skips-the-wait.md): `rangewell init` let a new pool serve while the old one's leases ran
 - [instructions-that-failed.md](bugs/instructions-that-failed.md): Four instructions did not work
 - [int32-page-ids-wrapped.md](bugs/int32-page-ids-wrapped.md): `kv.Pages` saved and loaded the wrong pages for ids of 32 bits
@@ -397,6 +424,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [key-files-not-followed.md](bugs/key-files-not-followed.md): A client did not follow its token file
 - [keys-overwritten.md](bugs/keys-overwritten.md): `up` and `certs` overwrote a secret or an authority
 - [labels-in-reverse.md](bugs/labels-in-reverse.md): Two labels were written in reverse, and a stop took 10 s
+- [lapsed-node-stayed-out.md](bugs/lapsed-node-stayed-out.md): A node whose address was taken for ten minutes needed an operator
+- [large-pins-ended-late.md](bugs/large-pins-ended-late.md): Python's `pin`, `prefetch` and `explain_many` ended half a second late
 - [last-summary-never-rewritten.md](bugs/last-summary-never-rewritten.md): One failed write lost a segment's objects at the next restart
 - [late-answers-keep-shards.md](bugs/late-answers-keep-shards.md): A meta server that heard the ledger late kept its shards, and served none
 - [late-calls.md](bugs/late-calls.md): Calls ended late when their I/O thread was busy
@@ -429,6 +458,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
 - [loans-outlasted-their-connections.md](bugs/loans-outlasted-their-connections.md): A put that needed over half of a node was refused for up to 10 s
 - [lookups-took-every-descriptor.md](bugs/lookups-took-every-descriptor.md): Lookups of objects on dead nodes took a connection each
+- [lost-receipts-undid-a-clear.md](bugs/lost-receipts-undid-a-clear.md): One damaged cell of receipts let a paused node bring cleared objects back
 - [lowered-quota-crashed-diskless-nodes.md](bugs/lowered-quota-crashed-diskless-nodes.md): Setting a quota crashed each node that had copies and no disk
 - [lowered-quota-missed.md](bugs/lowered-quota-missed.md): A node that is away for half a second misses a lowered quota
 - [many-losses-pass-for-evictions.md](bugs/many-losses-pass-for-evictions.md): Most of a failed drive's replicas are never rebuilt after a takeover
@@ -443,7 +473,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
 - [merge-discarded-a-later-mark.md](bugs/merge-discarded-a-later-mark.md): A node discarded a drive's later mark
 - [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
+- [miss-before-a-successors-report.md](bugs/miss-before-a-successors-report.md): An object on a restarted node's disk was a miss while that node's report was on its way
 - [miss-while-a-holder-is-slow.md](bugs/miss-while-a-holder-is-slow.md): An object whose put had timed out was a miss while a slow node confirmed it
+- [misses-beyond-a-partition.md](bugs/misses-beyond-a-partition.md): Reads said *miss* of objects that were being served beyond a partition
 - [more-memory-than-there-is.md](bugs/more-memory-than-there-is.md): A node started with more memory than its host or container had
 - [moved-before-a-label.md](bugs/moved-before-a-label.md): A crash lost labelled objects that had just been carried on
 - [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
@@ -459,6 +491,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [no-copy-from-a-slow-drive.md](bugs/no-copy-from-a-slow-drive.md): No repair or drain could copy from a slow drive
 - [no-hardening-flags.md](bugs/no-hardening-flags.md): The build lacked the distribution's hardening flags
 - [no-miss-without-nodes.md](bugs/no-miss-without-nodes.md): With no node up at all, an object never became a miss
+- [no-room-beside-plenty.md](bugs/no-room-beside-plenty.md): Drains, repairs, shrinks and pins found no room beside plenty
+- [no-takeover-while-etcd-is-slow.md](bugs/no-takeover-while-etcd-is-slow.md): With an etcd that took half a second, no meta server took over or joined
 - [no-wait-for-a-restarted-holders-lease.md](bugs/no-wait-for-a-restarted-holders-lease.md): A read gave up on a restarted holder during a takeover
 - [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
 - [not-serving-after-a-change-of-the-map.md](bugs/not-serving-after-a-change-of-the-map.md): A sound pool is not `serving` just after its map has changed
@@ -467,11 +501,15 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [old-backup-taken-for-a-fork.md](bugs/old-backup-taken-for-a-fork.md): Restoring an older backup emptied a node that had missed one remove
 - [old-copy-beside-its-disk.md](bugs/old-copy-beside-its-disk.md): An old copy of a disk cost its original's objects
 - [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
+- [old-etcd-disk-overwrote-the-ledger.md](bugs/old-etcd-disk-overwrote-the-ledger.md): One old etcd disk overwrote the recovered ledger
+- [old-ledger-was-not-retired.md](bugs/old-ledger-was-not-retired.md): The old ledger could be served again after a recovery
 - [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
 - [old-timeouts-refused-a-burst.md](bugs/old-timeouts-refused-a-burst.md): Calls that had timed out seconds before made a later put *busy*
 - [older-server-poisoned-marks.md](bugs/older-server-poisoned-marks.md): After a wipe in mid-upgrade, meta servers refused every node
+- [one-absent-node-failed-a-batch.md](bugs/one-absent-node-failed-a-batch.md): One absent node failed a batch's pins on the others
 - [one-address-of-a-name.md](bugs/one-address-of-a-name.md): One dead meta server behind a name kept every new client and node out
 - [one-bad-certificate.md](bugs/one-bad-certificate.md): One server's expired certificate denied a share of all keys
+- [one-death-stalled-all-puts.md](bugs/one-death-stalled-all-puts.md): Among a million objects, one node's death stopped all puts for 20 s
 - [one-domain-twice-in-a-replica-set.md](bugs/one-domain-twice-in-a-replica-set.md): A replica set named one failure domain twice, so a shed replica was made again
 - [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
@@ -488,8 +526,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [own-ledger-emptied-held-disks.md](bugs/own-ledger-emptied-held-disks.md): A pool's own ledger emptied the disks that were held for it
 - [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse
 - [pause-sent-the-nodes-to-the-old-file.md](bugs/pause-sent-the-nodes-to-the-old-file.md): A short pause sent the nodes to a server on a moved ledger's old file
+- [paused-custodian-cost-the-memory.md](bugs/paused-custodian-cost-the-memory.md): A custodian that was paused for 5 s cost its node all its objects
 - [paused-in-a-commit.md](bugs/paused-in-a-commit.md): A put waits seconds for a node that is paused in its commit (open)
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
+- [pins-had-two-owners.md](bugs/pins-had-two-owners.md): Ended pins came back, and refused ones were kept
 - [pool-flag-ignored.md](bugs/pool-flag-ignored.md): `RANGEWELL_POOL` outranked `--pool`, so `rm` removed from the wrong pool
 - [preempted-put-was-unavailable.md](bugs/preempted-put-was-unavailable.md): A huge put that lost its memory was *unavailable*, and not *busy*
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
@@ -497,6 +537,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [probe-stopped-a-starting-node.md](bugs/probe-stopped-a-starting-node.md): The chart's liveness probe stopped a node that waited for a stalled drive
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
 - [promotion-overwrote-the-drive.md](bugs/promotion-overwrote-the-drive.md): Reads alone evicted objects from a full drive
+- [prompts-service-admitted-any-local-user.md](bugs/prompts-service-admitted-any-local-user.md): The prompts service let any local user into a pool without a secret
 - [protocol-changed-under-one-number.md](bugs/protocol-changed-under-one-number.md): The protocol changed while its number stayed 6
 - [put-after-reads-evicted.md](bugs/put-after-reads-evicted.md): After reads, one put evicted beside an idle drive
 - [put-gave-up-before-its-abort.md](bugs/put-gave-up-before-its-abort.md): A put gave up when only a meta server was killed
@@ -533,10 +574,15 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [records-evicted-objects-in-use.md](bugs/records-evicted-objects-in-use.md): Full records evicted a drive's objects in the order of their puts
 - [records-of-vanished-shards.md](bugs/records-of-vanished-shards.md): After `init --replace` with fewer shards, the old records blocked all puts
 - [records-pushed-others-off-a-disk.md](bugs/records-pushed-others-off-a-disk.md): One namespace's records pushed others' objects off a drive that had room
+- [recover-took-any-failure-for-a-death.md](bugs/recover-took-any-failure-for-a-death.md): `recover --yes` took a meta server that it could not reach for dead
+- [recover-with-keep-destroyed-the-pool.md](bugs/recover-with-keep-destroyed-the-pool.md): `recover --keep-unproved` destroyed the running pool, and its plan did not say so
 - [registry-deleted-too-soon.md](bugs/registry-deleted-too-soon.md): A server that no node had found deleted the registry, and healthy replicas were then repaired
 - [remark-revoked-a-token.md](bugs/remark-revoked-a-token.md): A remark in the secret file revoked a token
+- [remove-after-keep-was-undone.md](bugs/remove-after-keep-was-undone.md): A remove just after `recover --keep-unproved` was undone
 - [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
+- [remove-said-false-of-a-held-object.md](bugs/remove-said-false-of-a-held-object.md): A remove said *false* of an object that it ended
 - [remove-says-false-for-a-silent-holder.md](bugs/remove-says-false-for-a-silent-holder.md): After a cold takeover, a remove of an object whose only holder is silent says *false*
+- [removes-waited-for-a-rolling-restart.md](bugs/removes-waited-for-a-rolling-restart.md): After a node's death, removes waited until a rolling restart was over
 - [renewals-judged-by-the-leaf.md](bugs/renewals-judged-by-the-leaf.md): Four faults in how a server judged its own certificate
 - [repair-did-not-wait-for-running-witnesses.md](bugs/repair-did-not-wait-for-running-witnesses.md): A log was repaired without the witnesses that were running
 - [repair-that-nearly-fits.md](bugs/repair-that-nearly-fits.md): A repair that nearly filled a node was tried for ever
@@ -546,6 +592,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [repairs-evict-when-no-disk-is-heard-of.md](bugs/repairs-evict-when-no-disk-is-heard-of.md): Repairs make a quota evict whole objects, if the owner has heard of no node with a disk
 - [repairs-missed-or-late.md](bugs/repairs-missed-or-late.md): Repairs were missed, made twice, or too late to save objects
 - [repeated-key-won-twice.md](bugs/repeated-key-won-twice.md): Two repeats of a key in `put_many` could both be true
+- [replace-beside-a-cut-off-server.md](bugs/replace-beside-a-cut-off-server.md): `init --replace` succeeded while a cut-off meta server kept the old objects readable
 - [replace-returns-early.md](bugs/replace-returns-early.md): `init --replace` returns while old objects are still read
 - [replicas-differ-between-servers.md](bugs/replicas-differ-between-servers.md): A meta server restarted without `--replicas 3` acknowledged puts with two replicas
 - [reset-fails-behind-lmcache.md](bugs/reset-fails-behind-lmcache.md): Behind LMCache, a reset or a pause of running requests often failed
@@ -557,6 +604,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
 - [restore-believes-stale-kept-memory.md](bugs/restore-believes-stale-kept-memory.md): After a restore, stale kept memory was believed, and removed objects returned
 - [restore-with-a-caught-up-revision.md](bugs/restore-with-a-caught-up-revision.md): An undeclared restore could stop the pool for good
+- [restored-snapshot-brought-back-a-quota.md](bugs/restored-snapshot-brought-back-a-quota.md): A restored snapshot did not halt the pool, and a lifted quota evicted
 - [retrying-callback-hung-a-close.md](bugs/retrying-callback-hung-a-close.md): A `done` that always called again kept its client from closing
 - [returning-drive-holds-the-whole-node.md](bugs/returning-drive-holds-the-whole-node.md): Mounting a left-out drive again makes all its node's older objects misses
 - [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed
@@ -565,12 +613,12 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [revocations-evict.md](bugs/revocations-evict.md): Revocations made nodes evict that had room
 - [rings-outlive-charge.md](bugs/rings-outlive-charge.md): Rings outlived their charge
 - [rival-pools-kept-the-servers-down.md](bugs/rival-pools-kept-the-servers-down.md): Nodes of another pool kept the servers down, though a running process knew better
+- [roll-call-showed-other-tenants.md](bugs/roll-call-showed-other-tenants.md): One tenant's admin token was shown the others' names and quotas
 - [rollback-ends-a-hold.md](bugs/rollback-ends-a-hold.md): Going back to an older release ended a hold
 - [rollback-undid-revocations.md](bugs/rollback-undid-revocations.md): `helm rollback` undid a revocation
-- [idle-connections-locked-engines-out.md](bugs/idle-connections-locked-engines-out.md): idle connections filled a token's share of a node
-- [four-small-outages.md](bugs/four-small-outages.md): vanished writers, reused addresses, the guard in a container, and congestion control
-- [attributes-beside-a-loan.md](bugs/attributes-beside-a-loan.md): large attributes after tiny objects took a node past its limit
+- [rollout-of-a-new-port-emptied-the-pool.md](bugs/rollout-of-a-new-port-emptied-the-pool.md): A rollout of a new port or disk size emptied the pool, and one could stall beside a restarting custodian
 - [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
+- [rollout-stops-nodes-of-tainted-hosts.md](bugs/rollout-stops-nodes-of-tainted-hosts.md): A rollout stopped the nodes of tainted hosts for good, and stalled at a dead one
 - [rotary-scaling-by-length.md](bugs/rotary-scaling-by-length.md): Engines shared state whose rotary scaling depends on a prompt's length
 - [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
@@ -581,13 +629,16 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [second-loss-of-writes.md](bugs/second-loss-of-writes.md): A second loss of the ledger's writes, while the new pool waited, dropped everything
 - [seeds-that-still-fail.md](bugs/seeds-that-still-fail.md): Four of 162,000 seeds failed
 - [seen-restore-was-trusted.md](bugs/seen-restore-was-trusted.md): A restored log was trusted by the server that saw the restore
+- [self-checks-and-pins-answered-falsely.md](bugs/self-checks-and-pins-answered-falsely.md): A pin's answer ignored a shorter ttl, and the self-checks failed falsely or left objects behind
 - [served-replicas-called-held.md](bugs/served-replicas-called-held.md): `status` called served replicas held
 - [server-back-at-once-from-a-power-cut.md](bugs/server-back-at-once-from-a-power-cut.md): A meta server that was back at once from a power cut failed reads for a second
 - [server-blamed-nodes-for-its-own-dials.md](bugs/server-blamed-nodes-for-its-own-dials.md): A meta server that was out of descriptors called every node unreachable
 - [server-comes-back-in-another-pool.md](bugs/server-comes-back-in-another-pool.md): A meta server that came back in another pool answered its old pool's clients
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
 - [servers-that-join-at-a-bad-moment.md](bugs/servers-that-join-at-a-bad-moment.md): Meta servers that joined, or died, at a bad moment
+- [serving-without-puts.md](bugs/serving-without-puts.md): `status` said `serving` when no put could work
 - [settings-lost-in-a-wipe.md](bugs/settings-lost-in-a-wipe.md): A wipe reset quotas and settings that a running server knew
+- [settings-that-gave-wrong-tokens.md](bugs/settings-that-gave-wrong-tokens.md): Four settings that could give wrong tokens, or end the engine
 - [sglang-burst-loses-its-hits.md](bugs/sglang-burst-loses-its-hits.md): A burst of prompts lost half of its hits in a healthy pool
 - [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
 - [sglang-matches-queue.md](bugs/sglang-matches-queue.md): With a slow meta server, SGLang's requests waited for each other's matches (open)
@@ -595,9 +646,11 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [sglang-update-keeps-old-state.md](bugs/sglang-update-keeps-old-state.md): With nodes paused, SGLang kept the old weights' state through an update
 - [sglang-write-back-died-in-a-stall.md](bugs/sglang-write-back-died-in-a-stall.md): SGLang with `write_back` ended itself when the pool stalled
 - [shards-moved-back-too-soon.md](bugs/shards-moved-back-too-soon.md): Shards moved back before the waiting puts had been served
+- [short-lived-node-stalled-puts.md](bugs/short-lived-node-stalled-puts.md): A node that died just after each start stopped all puts
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [short-prefills-lengthened-loads.md](bugs/short-prefills-lengthened-loads.md): After hits in its own cache, vLLM waited far too long for a slow load
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
+- [shrinks-lost-objects-beside-room.md](bugs/shrinks-lost-objects-beside-room.md): Shrinks lost objects beside room, or never ended
 - [slow-drive-delays-a-start.md](bugs/slow-drive-delays-a-start.md): A slow drive delays its node's start for longer than a stalled one
 - [slow-drive-never-given-up.md](bugs/slow-drive-never-given-up.md): A drive that answered too late for any reader was never given up
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
@@ -627,6 +680,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
 - [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good
 - [status-page-shows-hot-objects.md](bugs/status-page-shows-hot-objects.md): Without a secret, the status page shows single objects
+- [stop-during-a-close-used-freed-memory.md](bugs/stop-during-a-close-used-freed-memory.md): Stopping a call while its client closed used freed memory
 - [stop-needed-memory-twice.md](bugs/stop-needed-memory-twice.md): SIGTERM took more memory than a node's limit
 - [stop-ran-out-of-descriptors.md](bugs/stop-ran-out-of-descriptors.md): SIGTERM ran out of descriptors, and kept nothing
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
@@ -668,6 +722,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [unavailable-during-a-slow-remove.md](bugs/unavailable-during-a-slow-remove.md): Reads are unavailable during a remove that is only slow
 - [unavailable-just-after-an-eviction.md](bugs/unavailable-just-after-an-eviction.md): An object that had just been evicted was *unavailable*, and not a miss
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
+- [unfinished-put-called-evicted.md](bugs/unfinished-put-called-evicted.md): An heir called an unfinished put evicted, though its holders had died
 - [unmounted-drive-was-replaced.md](bugs/unmounted-drive-was-replaced.md): A held drive that was unmounted for a moment was given up
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
@@ -675,6 +730,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [unwitnessed-remove-undone.md](bugs/unwitnessed-remove-undone.md): A wipe undid a remove that no node had witnessed
 - [up-and-token-overwrote-keys.md](bugs/up-and-token-overwrote-keys.md): `up` overwrote a key and a token, and `token -o` the pool's secret
 - [up-deleted-a-crashed-pool.md](bugs/up-deleted-a-crashed-pool.md): After a crash, `up` deleted the pool's disks and ledger
+- [up-killed-early-and-recover-as-root.md](bugs/up-killed-early-and-recover-as-root.md): A killed `up` left processes behind, and root's `recover` made a file that the servers could not open
+- [view-of-dead-voters.md](bugs/view-of-dead-voters.md): Changes wait for a dead meta server, though most nodes live
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
 - [views-in-lent-slabs.md](bugs/views-in-lent-slabs.md): Views in lent slabs keep a second namespace's puts out
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
@@ -695,6 +752,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
 - [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
+- [witness-that-never-served.md](bugs/witness-that-never-served.md): `recover --yes` proved nodes although a meta server knew better
 - [wrong-date-undoes-changes.md](bugs/wrong-date-undoes-changes.md): A wrong date at one start, and a restore, undo later changes
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start

@@ -301,3 +301,15 @@ Before the fixes of that hour landed, 400 seeds ran from 55000000, 1,500 from 63
 
 The runs at `5df2003c` then went on to 86,000 seeds, of the same kinds. One more failed. In 73003781 the pool did not serve a minute after its last fault.
 Three of its seven nodes and a meta server had died for good, and the other servers had all restarted. `status` named the dead server as awaited, and nobody ran `forget`. By [the guarantees](../docs/guarantees.md#when-changes-wait-for-the-dead) that wait takes over three quarters of the nodes, so this may be a bug. It was not traced.
+
+## The failing seeds of 9042ab2a, as stories
+
+Each was replayed on `9042ab2a`, and still failed. Any later commit gives a seed another run, so replay them there.
+
+| Seed | Now |
+| --- | --- |
+| 28712422 | [Fixed](bugs/unfinished-put-called-evicted.md), with a story |
+| 73003781 | [Traced](bugs/view-of-dead-voters.md), with a story that is expected to fail |
+| 28000761 | `ButThereStillIsOneAfterACrashOfThatNode` has its case, by the narration, and is now marked |
+| 13004875 | No story yet. Prints show that the draining node's stream broke just after its copy was made, so the copy never took its place in the set. It was shed, and the drain shed another spare to copy again |
+| 13008416, 53000302, 63002648 | No story yet. They are still taken for the checks' faults, by their narrations alone |
