@@ -209,6 +209,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
+- [a-save-overwrites-held-replicas.md](bugs/a-save-overwrites-held-replicas.md): A save that was under way overwrites held replicas (open)
 - [a-wrong-ledger-took-the-pool.md](bugs/a-wrong-ledger-took-the-pool.md): A server with an empty ledger took the pool over during an outage
 - [abandoned-chunks-filled-the-link.md](bugs/abandoned-chunks-filled-the-link.md): A client whose link was overloaded let every read time out, and refused none
 - [abandoned-clear-removes-later-puts.md](bugs/abandoned-clear-removes-later-puts.md): A clear that was cancelled removed later puts
@@ -598,7 +599,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [reset-fails-behind-lmcache.md](bugs/reset-fails-behind-lmcache.md): Behind LMCache, a reset or a pause of running requests often failed
 - [reset-fails-beside-saves.md](bugs/reset-fails-beside-saves.md): vLLM's reset of running requests failed while saves were under way
 - [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
+- [resize-goes-on-after-its-caller.md](bugs/resize-goes-on-after-its-caller.md): A resize goes on for a moment after its caller has gone (open)
 - [restart-evicted-for-the-allowance.md](bugs/restart-evicted-for-the-allowance.md): A restart evicted objects for the allowance of keys and attributes
+- [restart-lost-a-held-drives-last-saves.md](bugs/restart-lost-a-held-drives-last-saves.md): A clean restart lost what a held drive had saved since its last label
 - [restart-shed-objects-in-use.md](bugs/restart-shed-objects-in-use.md): A restart shed the spares of objects in use
 - [restarted-hung-node-kept-out.md](bugs/restarted-hung-node-kept-out.md): A hung node that was restarted was kept out for 7 s
 - [restarts-stalled-long-after-a-wipe.md](bugs/restarts-stalled-long-after-a-wipe.md): Long after a power cut or a wipe, each restart of a meta server stalled puts for 5 s (open)
@@ -619,6 +622,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [rollout-of-a-new-port-emptied-the-pool.md](bugs/rollout-of-a-new-port-emptied-the-pool.md): A rollout of a new port or disk size emptied the pool, and one could stall beside a restarting custodian
 - [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
 - [rollout-stops-nodes-of-tainted-hosts.md](bugs/rollout-stops-nodes-of-tainted-hosts.md): A rollout stopped the nodes of tainted hosts for good, and stalled at a dead one
+- [rollout-went-by-an-old-template.md](bugs/rollout-went-by-an-old-template.md): A rollout could judge a new revision by the old template
 - [rotary-scaling-by-length.md](bugs/rotary-scaling-by-length.md): Engines shared state whose rotary scaling depends on a prompt's length
 - [rotten-label-emptied-a-drive.md](bugs/rotten-label-emptied-a-drive.md): One flipped bit in a label cost a drive half of its objects
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file

@@ -41,10 +41,18 @@ list_drained() {
   done | jq --slurp .
 }
 
-# The hosts are a long list, so the roles share one. But no pod is deleted by a list that is older than the other facts.
+generation() { jq --slurp '.[0].items[0].metadata.generation'; }
+
+# The hosts are a long list, so the roles share one. But no pod is deleted by a list that is older than the other facts,
+# nor by a workload that is older than its revisions.
 plan() {
   [ -n "$hosts" ] && facts=$(gather "$1") && drained=$(list_drained) && steps=$(decide "$drained") || return
-  [[ $steps != replace* ]] || { hosts=$(list_hosts) && steps=$(decide "$drained"); }
+  [[ $steps = replace* ]] || return 0
+  if [ "$(list apis/apps/v1 "$1" "$role" | generation)" = "$(generation <<<"$facts")" ]; then
+    hosts=$(list_hosts) && steps=$(decide "$drained")
+  else
+    steps="wait for Kubernetes to see the change"
+  fi
 }
 
 declare -A said
