@@ -79,14 +79,18 @@ Result<meta::RecoveryOptions> OptionsFor(const RecoverCommand& command, LedgerSe
                                .shards = command.shards != 0 ? command.shards : meta::kDefaultShards};
 }
 
-Status AwaitServing(const RecoverCommand& command, const meta::RecoveryOptions& options) {
+// It names the pool, since some of the servers may be dead, and unknown to the new ledger.
+Status AwaitServing(const RecoverCommand& command, LedgerSession& session,
+                    const meta::RecoveryOptions& options) {
+  const Result<wire::PoolMap> map = session.ReadMap(ForAtMost(command.timeout));
+  if (!map.ok()) return map.status();
   const std::optional<access::Token> token = options.credentials->keys()->token;
   const ClientOptions client_options{.threads = 1,
                                      .connect_timeout = FromSeconds(command.timeout),
                                      .token = token ? token->Reveal() : "",
                                      .tls_ca_file = command.tls.authority};
   const auto client =
-      Client::Connect(PoolAddress{options.pool_id, options.servers}.ToString(), client_options);
+      Client::Connect(PoolAddress{map->pool_id(), options.servers}.ToString(), client_options);
   if (!client.ok()) return client.status();
   const KeepTrying halt_may_end = ForAtMost(kSecondsForHaltsToEnd);
   for (const KeepTrying keep_trying = ForAtMost(command.timeout);; std::this_thread::sleep_for(kLookEvery)) {
@@ -141,7 +145,7 @@ Status Recover(const RecoverCommand& command) {
   if (Status agreed = command.yes ? Status() : Confirm("Go on?", "nothing was changed"); !agreed.ok())
     return agreed;
   if (Status status = run.CarryOut(*plan); !status.ok()) return status;
-  if (Status status = AwaitServing(command, *options); !status.ok()) return status;
+  if (Status status = AwaitServing(command, **session, *options); !status.ok()) return status;
   const std::string left_out = AwaitNodes(**session, *options);
   fmt::print("Done: the pool serves.\n{}", left_out);
   return {};
